@@ -77,6 +77,9 @@ func (fs *fileSystem) getAttributes(request request) error {
 	if fs.cache.MayHaveStores(request.id) { // tar takes a file without blocks for one hole.
 		attributes.AllocatedBytes = attributes.Size
 	}
+	if !fs.journals.mayCacheAttributes(request.id) {
+		attributes.Expiry = 0
+	}
 	request.replyAttributes(&grant, &attributes)
 	return nil
 }
@@ -135,7 +138,7 @@ func (fs *fileSystem) applyChange(request request, change *pb.SetAttributes) (vo
 	// The kernel leaves the set-group-ID bit in a chmod only for a member of the group that it has cached, which
 	// therefore stands in for groups that are unknown.
 	caller := request.getCaller()
-	if caller.HasUnknownGroups && !request.hasRootSquash && change.GetMode()&syscall.S_ISGID != 0 {
+	if caller.HasUnknownGroups && (!request.hasRootSquash || request.Uid != 0) && change.GetMode()&syscall.S_ISGID != 0 {
 		caller.Groups = fs.cache.ListKernelGroups(request.NodeId)
 	}
 	return fs.backend.SetAttributes(uninterruptible, caller, request.id, change)

@@ -62,7 +62,7 @@ func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
 		expected error
 	}{
 		"refused journal":             {[]func(){stat, lock, refuse}, syscall.EHOSTUNREACH},
-		"stat of another process":     {[]func(){inOtherProcess, lock, refuse}, syscall.EHOSTUNREACH},
+		"stat of another process":     {[]func(){lock, inOtherProcess, refuse, inOtherProcess}, syscall.EHOSTUNREACH},
 		"lock of another thread":      {[]func(){inOtherThread(lock), refuse}, syscall.EHOSTUNREACH},
 		"missing journal":             {[]func(){refuse, lock, func() { mount.getSize("missing") }}, nil},
 		"refusal of another thread":   {[]func(){lock, inOtherThread(refuse)}, nil},
