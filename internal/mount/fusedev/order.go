@@ -18,19 +18,22 @@ const (
 	retryInterval = 100 * time.Microsecond
 )
 
-// orderState tells other goroutines whether a worker may have an unfinished RELEASE or WRITE.
+// orderState tells other goroutines whether a worker may have an unfinished RELEASE, WRITE or READ of pages.
 type orderState struct {
 	// phase is odd from before a read of the device until that has failed, has returned another
-	// request, or the handler of the RELEASE or WRITE has returned.
+	// request, the handler of the RELEASE or WRITE has returned, or the READ is answered.
 	phase atomic.Uint64
 	// nodeID is that of the request, or 0 while it is unknown. It is set after offset.
 	nodeID atomic.Uint64
-	// offset is that of a WRITE, or releaseOffset.
+	// offset is that of a WRITE, releaseOffset or pageReadOffset.
 	offset atomic.Uint64
 }
 
-// releaseOffset is above each file offset.
-const releaseOffset = math.MaxUint64
+// These are above each file offset.
+const (
+	releaseOffset  = math.MaxUint64
+	pageReadOffset = releaseOffset - 1
+)
 
 // publishRequest ends the phase of a read that has returned request, unless others may wait for its handler.
 func (state *orderState) publishRequest(request *Request) {
@@ -40,6 +43,12 @@ func (state *orderState) publishRequest(request *Request) {
 	case OpWrite:
 		input, _ := ParseInput[fuse.WriteIn](request)
 		state.offset.Store(input.Offset)
+	case OpRead:
+		if input, _ := ParseInput[fuse.ReadIn](request); input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+			state.phase.Add(1)
+			return
+		}
+		state.offset.Store(pageReadOffset)
 	default:
 		state.phase.Add(1)
 		return
@@ -55,18 +64,25 @@ func (state *orderState) finishRequest() {
 	}
 }
 
-// WaitForEmptyQueue returns once the workers have read the requests that the kernel has queued now.
-func (device *Device) WaitForEmptyQueue() {
+// WaitForEmptyQueue returns once the workers have read the requests that the kernel has queued now, or with false after a timeout.
+func (device *Device) WaitForEmptyQueue() (isEmpty bool) {
 	deadline := time.Now().Add(queueTimeout)
-	waitWhile(func() (isReadable bool) {
+	waitWhile(func() bool {
+		isEmpty = true
 		_ = device.useDescriptor(func(descriptor int) error { // A closed device has no queue.
 			events := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}
 			_, err := unix.Poll(events, 0)
-			isReadable = err != nil || events[0].Revents&unix.POLLIN != 0
+			isEmpty = err == nil && events[0].Revents&unix.POLLIN == 0
 			return nil
 		})
-		return isReadable && time.Now().Before(deadline)
+		return !isEmpty && time.Now().Before(deadline)
 	})
+	return isEmpty
+}
+
+// WaitForPageReads returns once each READ of pages of nodeID that has left the kernel's queue is answered.
+func (device *Device) WaitForPageReads(nodeID uint64) {
+	device.waitForRequests(nodeID, func(offset uint64) bool { return offset == pageReadOffset })
 }
 
 // WaitForReleases returns once each RELEASE of nodeID that has left the kernel's queue is handled.

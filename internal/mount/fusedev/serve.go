@@ -156,7 +156,11 @@ func (worker *worker) serveRequest(request *Request) {
 	}
 	worker.stopReading()
 	errno := worker.handle(request)
-	worker.order.finishRequest()
+	if request.Opcode == OpRead { // Its reply makes the kernel queue the RELEASE of a closed handle.
+		defer worker.order.finishRequest()
+	} else {
+		worker.order.finishRequest()
+	}
 	if errno != 0 {
 		request.TruncateOutput(0)
 	}

@@ -44,6 +44,8 @@ type internalNames struct {
 	handlers sync.Map
 	// placeholders has the handler of each placeholder's requests, by node ID.
 	placeholders *lru.Cache[uint64, func(request) error]
+	// barrier is the only user of OPENDIR on the directory.
+	barrier backlogBarrier
 }
 
 func newInternalNames() *internalNames {
@@ -82,7 +84,7 @@ func (names *internalNames) isInternal(request request) bool {
 }
 
 func (names *internalNames) serveRequest(internal request) error {
-	attributes := fuse.Attr{Ino: internalDirectoryNodeID, Mode: syscall.S_IFDIR | 0o111, Nlink: 2}
+	attributes := fuse.Attr{Ino: internalDirectoryNodeID, Mode: syscall.S_IFDIR | 0o555, Nlink: 2}
 	switch {
 	case internal.NodeId == fuse.FUSE_ROOT_ID:
 		output := fusedev.NewOutput[fuse.EntryOut](internal.Request)
@@ -96,6 +98,13 @@ func (names *internalNames) serveRequest(internal request) error {
 		output := fusedev.NewOutput[fuse.AttrOut](internal.Request)
 		output.Attr = attributes
 		output.SetTimeout(kernelcache.UnlimitedTimeout)
+		return nil
+	case internal.Opcode == fusedev.OpOpendir:
+		names.barrier.openCount.Add(1)
+		fusedev.NewOutput[fuse.OpenOut](internal.Request)
+		return nil
+	case internal.Opcode == fusedev.OpReleasedir:
+		names.barrier.releaseCount.Add(1)
 		return nil
 	case internal.Opcode != fusedev.OpLookup:
 		return syscall.EACCES

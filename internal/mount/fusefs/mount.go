@@ -6,7 +6,7 @@
 //   - Handles bypass the page cache. Those of sealed files do not, nor read-only ones with Mount.HasCachedReads.
 //   - Only a blocking lock request can be interrupted. A mutation always runs to its result.
 //   - The process uses its own mount only through internalNames, for the names that package lookahead predicts, in its callers' memory,
-//     and in refreshPermissions.
+//     and through useOwnMount.
 package fusefs
 
 import (
@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -54,6 +55,8 @@ type Mount struct {
 	cache    *kernelcache.Cache
 	watchdog *watchdog.Supervisor
 	logger   *slog.Logger
+	// served is nil before Serve.
+	served atomic.Pointer[fileSystem]
 }
 
 // Attach mounts at mountPoint. Serve must follow: until then, calls on the mount block. The program must have
@@ -84,12 +87,6 @@ func (mount *Mount) GetInvalidator() volume.Invalidator { return mount.cache }
 // GetDeviceNumber returns the device number of the mount, as in stat(2).
 func (mount *Mount) GetDeviceNumber() (major, minor int) { return mount.device.GetNumber() }
 
-// WaitForCloses is the value of volume.Config.WaitForCloses.
-func (mount *Mount) WaitForCloses(file uint64) {
-	mount.device.WaitForEmptyQueue()
-	mount.device.WaitForReleases(file)
-}
-
 func (mount *Mount) chooseReadPolicy() cachePolicy {
 	switch {
 	case !mount.HasCachedReads:
@@ -114,6 +111,7 @@ func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	var group errgroup.Group
 	fs := newFileSystem(mount, backend)
+	mount.served.Store(fs)
 	group.Go(func() error {
 		defer stopServing()
 		return mount.device.Serve(serving, fs.serveRequest)

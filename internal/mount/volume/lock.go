@@ -57,11 +57,14 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 	}
 	table := handle.state.getLockTable()
 	defer table.waitForMandatoryAccesses()
+	if !wait {
+		return handle.tryLock(ctx, lock)
+	}
 	table.mutex.Lock()
 	// The holder of a flock(2) lock does not queue: only a real conflict may cost it that lock.
-	mayQueue := wait && (!lock.IsFlock || table.holders[getLockOwner(lock)] == nil)
+	mayQueue := !lock.IsFlock || table.holders[getLockOwner(lock)] == nil
 	err := handle.attemptLock(lock, mayQueue, mayQueue)
-	if !wait || !errors.Is(err, syscall.EAGAIN) {
+	if !errors.Is(err, syscall.EAGAIN) {
 		table.mutex.Unlock()
 		return err
 	}
@@ -83,6 +86,32 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 		}
 	}
 	return err
+}
+
+// tryLock gives EAGAIN only for a lock whose descriptor was open during the call. It waits for the holders without
+// the table's mutex, which their own closes may be waiting for.
+func (handle *Handle) tryLock(ctx context.Context, lock *pb.Lock) error {
+	attempt := func() error {
+		table := handle.state.getLockTable()
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		return handle.attemptLock(lock, false, false)
+	}
+	if err := attempt(); !errors.Is(err, syscall.EAGAIN) {
+		return err
+	}
+	if conflict, err := handle.FindConflictingLock(ctx, lock); err != nil || conflict != nil {
+		return cmp.Or[error](err, syscall.EAGAIN)
+	}
+	return attempt()
+}
+
+// releaseClosedLocks returns once the locks of the descriptors of file that are closed now have been released, or their release has failed.
+func (volume *Volume) releaseClosedLocks(file *inodeState) error {
+	if wait := volume.config.WaitForCloses; wait != nil {
+		wait(file.id)
+	}
+	return volume.releaseLocks(file, func(lockOwner, *Handle) bool { return false })
 }
 
 // attemptLock sends one request. With mayQueue, it gives EAGAIN without one if this mount knows of a
@@ -197,6 +226,12 @@ func (handle *Handle) FindConflictingLock(ctx context.Context, lock *pb.Lock) (*
 	volume := handle.volume
 	requested := lock.CloneVT()
 	requested.Mount = volume.session.GetMountID()
+	// The file's owner asks only the other mounts for their closes.
+	if handle.state.locks.Load() != nil {
+		if err := volume.releaseClosedLocks(handle.state); err != nil {
+			return nil, err
+		}
+	}
 	grant, err := volume.inspectWithLock(ctx, handle.state.id, requested)
 	if err != nil {
 		return nil, err
