@@ -1,6 +1,8 @@
 package protosim
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
@@ -107,4 +109,55 @@ func TestMoveCommandEndsUnusedWriteLease(t *testing.T) {
 		mover.startTask(func() { mover.moveFragments(3, file) })
 		sim.waitUntil("the file has moved", 10*time.Second, func() bool { return sim.findOwner(file) == 3 })
 	})
+}
+
+func TestWaitForWriterWithRefusedCommitsIsRefused(t *testing.T) {
+	for _, writerSite := range []uint32{1, 2} {
+		runScenario(t, func(sim *simulation) {
+			reader, writer, files := sim.startLeasedFiles(writerSite)
+			writer.getWriteLease(files[0]).areCommitsRefused = true
+			errs := map[string]error{}
+			reader.startTask(func() { _, errs["read"] = reader.readView(files[0], query{}) })
+			reader.startTask(func() {
+				_, errs["write"] = reader.session.MutateWithRecall(context.Background(),
+					makeUpdate(&pb.Operation{Fragment: files[0], Kind: &pb.Operation_AcquireWrite{AcquireWrite: new(pb.AcquireWrite)}}))
+			})
+			sim.runFor(5 * time.Second)
+			if !errors.Is(errs["read"], syscall.EHOSTUNREACH) || !errors.Is(errs["write"], syscall.EHOSTUNREACH) {
+				sim.reportViolation("the calls have returned %v after 5 s, expected two refusals", errs)
+			}
+			writer.isPaused = true // No call waits any more.
+			sim.runFor(4 * lease.Duration)
+			sim.requireWriter(files[0], writer)
+			writer.getWriteLease(files[0]).areCommitsRefused = false
+			writer.resumeProcess()
+		})
+	}
+}
+
+func TestPathWalkDoesNotWaitForWritersOfDirectories(t *testing.T) {
+	for _, readerSite := range []uint32{1, 2} {
+		runScenario(t, func(sim *simulation) {
+			sim.startCluster(topology{siteCount: 2, shardCount: 4, oneWayDelay: 20 * time.Millisecond})
+			writer, reader := sim.startMount(1, largeCacheBytes), sim.startMount(readerSite, largeCacheBytes)
+			directories := []uint64{fragment.RootID}
+			writer.runTask(func() {
+				for level := range 5 {
+					directories = append(directories, writer.createFragment(subject{directories[level], "a"}, syscall.S_IFDIR))
+				}
+				for _, directory := range directories[1:5] {
+					writer.acquireWriteLease(directory, false)
+				}
+			})
+			writer.isPaused = true
+			isDone := false
+			reader.startTask(func() { isDone = reader.walkPath(directories[5]) == nil })
+			sim.waitUntil("the walk has ended", lease.Duration, func() bool { return isDone })
+			sim.runFor(4 * lease.Duration)
+			for _, directory := range directories[1:5] {
+				sim.requireWriter(directory, writer)
+			}
+			writer.resumeProcess()
+		})
+	}
 }

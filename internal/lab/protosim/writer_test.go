@@ -29,6 +29,9 @@ const maxDeferredProbes = 4
 type writeLease struct {
 	// WriteLease.Fence is the lease that a task will release.
 	holder.WriteLease
+	// With areCommitsRefused, each request for a release ends in a refused commit.
+	areCommitsRefused bool
+	refusalCount      uint64
 	// recalledFence is the highest that a probe named.
 	recalledFence uint64
 	// isUncertain is set once a failure may have left a lease that no task releases. Until then, a
@@ -46,19 +49,24 @@ func (mount *mount) getWriteLease(id uint64) *writeLease {
 }
 
 // RequestRelease handles a probe.
-func (mount *mount) RequestRelease(id, fence uint64) {
+func (mount *mount) RequestRelease(id, fence uint64) (refusalCount uint64) {
 	held := mount.getWriteLease(id)
+	if held.areCommitsRefused {
+		held.refusalCount++
+		return held.refusalCount
+	}
 	held.recalledFence = max(held.recalledFence, fence)
 	mount.changed.Notify()
 	held.deferredProbeCount++
 	if !held.isUncertain || held.isReleasing || held.isAcquiring && held.deferredProbeCount <= maxDeferredProbes || held.RevokeUnlessAdopted(fence) {
-		return
+		return 0
 	}
 	held.isReleasing = true
 	mount.startTask(func() {
 		mount.commitBuffer(&buffer{file: id, fence: fence}, true)
 		held.isReleasing = false
 	})
+	return 0
 }
 
 // acquireWriteLease returns the fragment under a new write lease, or the failure.

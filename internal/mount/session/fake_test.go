@@ -223,5 +223,9 @@ func (site *fakeSite) GetRecallWait(uint64) func() {
 func (*fakeSite) ListReferenced([]uint64) []uint64 { return nil }
 func (*fakeSite) WaitForCloses(uint64)             {}
 
-func (site *fakeSite) RequestRelease(_, fence uint64) { site.releases <- fence }
-func (site *fakeSite) RunMaintenance()                {}
+func (site *fakeSite) RequestRelease(_, fence uint64) uint64 {
+	site.releases <- fence
+	return 0
+}
+
+func (site *fakeSite) RunMaintenance() {}

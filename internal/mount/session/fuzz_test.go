@@ -15,14 +15,14 @@ import (
 
 type nullHandler struct{}
 
-func (nullHandler) InvalidateFragments([]uint64)     {}
-func (nullHandler) GetRecallWait(uint64) func()      { return nil }
-func (nullHandler) InvalidateShard(uint32)           {}
-func (nullHandler) ListWritable() []uint64           { return nil }
-func (nullHandler) ListReferenced([]uint64) []uint64 { return nil }
-func (nullHandler) WaitForCloses(uint64)             {}
-func (nullHandler) RequestRelease(_, _ uint64)       {}
-func (nullHandler) RunMaintenance()                  {}
+func (nullHandler) InvalidateFragments([]uint64)      {}
+func (nullHandler) GetRecallWait(uint64) func()       { return nil }
+func (nullHandler) InvalidateShard(uint32)            {}
+func (nullHandler) ListWritable() []uint64            { return nil }
+func (nullHandler) ListReferenced([]uint64) []uint64  { return nil }
+func (nullHandler) WaitForCloses(uint64)              {}
+func (nullHandler) RequestRelease(_, _ uint64) uint64 { return 0 }
+func (nullHandler) RunMaintenance()                   {}
 
 // FuzzReceiveMessage checks that no message from a node makes a session, or a read of its cache, panic.
 func FuzzReceiveMessage(f *testing.F) {

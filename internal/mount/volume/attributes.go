@@ -54,16 +54,22 @@ func (volume *Volume) viewInode(ctx context.Context, id uint64, query session.Qu
 			return err
 		}
 	}
+	var createErr error
 	if writer := state.directoryWriter.Load(); writer != nil {
 		if view, isBuffered := writer.peekDirectory(); isBuffered {
 			consume(view, &emptyBuffer)
 			return nil
 		}
-		if err := writer.commitCreates(); err != nil {
-			return err
+		createErr = writer.commitCreates()
+		if createErr != nil && GetErrno(createErr) != syscall.EHOSTUNREACH {
+			return createErr
 		}
 	}
 	view, err := volume.readView(ctx, id, query)
+	// In a cut, the path pin of a directory still leads to this site's files. Any other view lacks the refused creates.
+	if err == nil && createErr != nil && !view.IsPinned {
+		return createErr
+	}
 	if err == nil {
 		consume(view, &emptyBuffer)
 	}

@@ -157,6 +157,7 @@ func (writer *fileWriter) confirmAttempt() error {
 func (writer *fileWriter) handleFailure(mode commitMode, cause error, isCreate bool) error {
 	switch {
 	case session.IsOutcomeUnknown(cause):
+		writer.refusalCount.Add(1)
 		writer.setTimer(commitRetryDelay)
 	case isCreate || errors.Is(cause, session.ErrFenced) || errors.Is(cause, syscall.ESTALE):
 		return writer.abandonLease(cause)

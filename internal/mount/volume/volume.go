@@ -126,8 +126,12 @@ type sessionHandler struct {
 	volume *Volume
 }
 
-func (handler sessionHandler) RequestRelease(id, fence uint64) {
+func (handler sessionHandler) RequestRelease(id, fence uint64) (refusalCount uint64) {
+	if writer := handler.volume.states.findState(id).fileWriter.Load(); writer != nil {
+		refusalCount = writer.refusalCount.Load()
+	}
 	handler.volume.startRelease(id, fence)
+	return refusalCount
 }
 
 func (handler sessionHandler) WaitForCloses(file uint64) {

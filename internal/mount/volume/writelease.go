@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
@@ -29,6 +30,8 @@ type writeLease struct {
 	// operation serialises everything that acquires, uses or ends the lease, except reads.
 	operation sync.Mutex
 	timer     *time.Timer
+	// refusalCount counts the commits that were refused. The owner then refuses the calls that wait for the release.
+	refusalCount atomic.Uint64
 
 	// mutex is never held during a request.
 	mutex sync.Mutex

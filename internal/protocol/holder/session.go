@@ -25,8 +25,9 @@ type Handler interface {
 	// The session has already stopped serving the leases.
 	InvalidateFragments(fragments []uint64)
 	InvalidateShard(shard uint32)
-	// RequestRelease asks for the commit and release of a write lease. It must not block.
-	RequestRelease(id, fence uint64)
+	// RequestRelease asks for the commit and release of a write lease. It must not block. refusalCount
+	// grows with each refused commit of id.
+	RequestRelease(id, fence uint64) (refusalCount uint64)
 	// WaitForCloses returns once the locks of the closed descriptors of file are released, or after a timeout.
 	WaitForCloses(file uint64)
 	// ListReferenced returns those of orphans that the mount still refers to.
@@ -252,10 +253,11 @@ func (session *Session) Receive(sender Sender, message *pb.Message) {
 			})
 			return
 		}
-		session.sendAnswer(sender, message, new(pb.Reply))
+		reply := new(pb.Reply)
 		if body.Probe.ReleaseFence != 0 {
-			session.handler.RequestRelease(body.Probe.Fragment, body.Probe.ReleaseFence)
+			reply.Sequence = session.handler.RequestRelease(body.Probe.Fragment, body.Probe.ReleaseFence)
 		}
+		session.sendAnswer(sender, message, reply)
 	}
 }
 

@@ -28,7 +28,7 @@ func (*environment) DescribeSilentShard(uint32) string      { return "" }
 func (*environment) LogRefusal(uint64, uint32, string)      {}
 
 // A relay has no write leases and no open files.
-func (*environment) RequestRelease(_, _ uint64)         {}
+func (*environment) RequestRelease(_, _ uint64) uint64  { return 0 }
 func (*environment) WaitForCloses(uint64)               {}
 func (*environment) ListReferenced([]uint64) []uint64   { return nil }
 func (*environment) ListWritable() []uint64             { return nil }

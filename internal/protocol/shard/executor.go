@@ -137,7 +137,7 @@ func (executor *executor) waitForConflicts(operations []*pb.Operation, origin *p
 		case inode != nil && state.FindConflict(inode, nil, operation, origin) == state.FreezeConflict:
 			failure = executor.drafts.waitForThaw(inode, operation, mayWaitForIntents)
 		case inode != nil && state.FindConflict(inode, nil, operation, origin) == state.WriterConflict:
-			executor.fencer.recallWriter(inode.Id, inode.Writer)
+			failure = executor.fencer.recallWriter(inode.Id, inode.Writer)
 		default:
 			continue
 		}

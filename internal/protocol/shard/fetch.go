@@ -15,13 +15,13 @@ const fetchSpacing = 10 * time.Millisecond
 
 // fetchSubject is what a read asks for.
 type fetchSubject struct {
-	id            uint64
-	name          string
-	list, content bool
+	id                    uint64
+	name                  string
+	list, content, isWalk bool
 }
 
 func getFetchSubject(id uint64, read *pb.Read) fetchSubject {
-	return fetchSubject{id, string(read.Name), read.List, read.Content}
+	return fetchSubject{id, string(read.Name), read.List, read.Content, read.IsWalk}
 }
 
 // fetch is one read of a remote owner.

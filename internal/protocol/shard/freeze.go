@@ -152,7 +152,7 @@ func (sealer *sealer) waitForFreezeConflicts(id, draft uint64) (reply *pb.Reply)
 	}
 	switch inode := sealer.view.GetInode(id); {
 	case inode.GetWriter() != nil:
-		sealer.fencer.recallWriter(id, inode.Writer)
+		reply = sealer.fencer.recallWriter(id, inode.Writer)
 	case state.IsFrozen(inode) && inode.Freeze.Draft != draft:
 		if reply = sealer.drafts.thawDraft(inode.Freeze.Draft); reply.GetCode() == pb.Code_CODE_BUSY {
 			return &pb.Reply{Tree: &pb.TreeReply{Refused: id, Errno: uint32(syscall.EBUSY)}}

@@ -235,5 +235,5 @@ func (proxy *siteCache) relayProbe(probe *pb.Probe) *pb.Reply {
 	if proxy.scheduler.Wait(&call.signal, proxy.env.Now().Add(2*probeInterval)); len(call.replies) == 0 {
 		return nil
 	}
-	return new(pb.Reply)
+	return &pb.Reply{Sequence: call.replies[0].GetReply().GetSequence()}
 }

@@ -67,6 +67,7 @@ func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
 	server.orphans.recordRead(inode, mount)
 	session := server.registry.getSession(holder)
 	grant := &pb.Grant{Inode: inode, OwnerSite: server.config.Site}
+	grant.IsPathOnly = inode.Writer != nil && inode.Writer.Mount != mount && len(read.Name) == 0
 	isEarly := server.grantor.isEarlyRefresh(request)
 	if server.mayLease(request, inode, intents) {
 		server.grantor.leaseGrant(grant, session, mount)
@@ -125,7 +126,7 @@ func (server *readServer) getOwnedContent(inode *pb.Inode) []byte {
 }
 
 // waitUntilReadable returns the owned fragment once its stored state is current for the read: no
-// other mount may have buffered changes, and no intent may have been committed elsewhere.
+// other mount may have buffered changes that affect it, and no intent may have been committed elsewhere.
 func (server *readServer) waitUntilReadable(request *pb.Message) (inode *pb.Inode, intents []*pb.Intent, failure *pb.Reply) {
 	id, read, startedAt := request.Fragment, request.GetRead(), server.env.Now()
 	if fragment.IsDirectory(id) && len(read.Name) == 0 && !read.List {
@@ -152,10 +153,21 @@ func (server *readServer) waitUntilReadable(request *pb.Message) (inode *pb.Inod
 			return server.view.AddSlices(inode), intents, nil
 		case request.Class >= pb.Class_CLASS_PREFETCH:
 			return nil, nil, makeErrno(syscall.EBUSY) // A prefetch must not interrupt a writer.
+		case server.isIndependentOfCreates(id, read):
+			server.fencer.startOptionalWatch(getReleaseKey(id, inode.Writer)) // Later walks can then have a lease.
+			return inode, intents, nil
 		default:
-			server.fencer.recallWriter(id, inode.Writer)
+			if failure := server.fencer.recallWriter(id, inode.Writer); failure != nil {
+				return nil, nil, failure
+			}
 		}
 	}
+}
+
+// isIndependentOfCreates reports whether read is a path walk whose answer no buffered create in the fragment id can change.
+// It does not wait for the directory's writer, so a path costs no timeout for each directory of a dead mount.
+func (server *readServer) isIndependentOfCreates(id uint64, read *pb.Read) bool {
+	return fragment.IsDirectory(id) && read.IsWalk && !read.List && (len(read.Name) == 0 || server.view.GetEntry(id, read.Name).Child != 0)
 }
 
 // serveLoad grants what is available. Failures are left to the read that needs the data.

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
@@ -18,6 +20,10 @@ const (
 	maxCloseProbeCount = 6
 	// silenceProbeCount unanswered probes show that a mount is silent.
 	silenceProbeCount = int(lease.Duration / probeInterval)
+	// refusalValidity is how long a refused commit refuses the calls that wait for it. The next attempt ends within that time.
+	refusalValidity = fragment.RefusalTimeout + time.Second
+	// unusedWatchTimeout ends the watch of a mount whose commits are refused, once no call has asked for it.
+	unusedWatchTimeout = time.Second
 )
 
 // watchKey describes the probing of one mount for one fragment.
@@ -33,6 +39,16 @@ func getReleaseKey(id uint64, writer *pb.Writer) watchKey {
 	return watchKey{id, lease.Holder{Site: writer.Site, Mount: writer.Mount}, writer.Fence}
 }
 
+// watch is the state of one probeMount.
+type watch struct {
+	// isAwaited states that a call has waited for the mount. Only then is a silent one fenced.
+	isAwaited bool
+	// unansweredCount counts probes, not time, which keeps a pause of this process from fencing a live mount.
+	unansweredCount int
+	// requestedAt is the latest call of startWatch. refusedAt is the latest answer that reported a refused commit, or 0.
+	startedAt, requestedAt, refusedAt clock.Instant
+}
+
 // fencer probes the mounts that hold write leases or locks, and fences those that are silent while a caller waits for them.
 type fencer struct {
 	*termContext
@@ -41,38 +57,38 @@ type fencer struct {
 	rpc        *rpcClient
 
 	// watches has the mounts that are being probed.
-	watches map[watchKey]bool
-	// silentWriters has the fragments whose writer has left the latest minProbeCount requests for a release unanswered.
-	silentWriters map[uint64]bool
+	watches map[watchKey]*watch
 }
 
 func newFencer(term *termContext, executeOwn executeFunc, peers *peerSet, rpc *rpcClient) *fencer {
-	return &fencer{
-		termContext: term, executeOwn: executeOwn, peers: peers, rpc: rpc,
-		watches: map[watchKey]bool{}, silentWriters: map[uint64]bool{},
-	}
+	return &fencer{termContext: term, executeOwn: executeOwn, peers: peers, rpc: rpc, watches: map[watchKey]*watch{}}
 }
 
-// recallWriter returns when the write lease writer on id has ended, by release or by a fence.
+// recallWriter returns when the write lease writer on id has ended, by release or by a fence. It fails
+// if the mount answers but its commits are refused. That keeps the lease and the bytes.
 //
 // A fence is safe at any time: the holder buffers only under a read lease, and the fence recalls
 // that. The probes only keep a live mount from losing its buffer.
-func (fencer *fencer) recallWriter(id uint64, writer *pb.Writer) {
-	key := getReleaseKey(id, writer)
-	for fencer.isWatchNeeded(key) {
-		fencer.startWatch(key)
-		fencer.waitForChange(id, livenessPollInterval)
+func (fencer *fencer) recallWriter(id uint64, writer *pb.Writer) (failure *pb.Reply) {
+	for key := getReleaseKey(id, writer); fencer.isWatchNeeded(key); fencer.waitForChange(id, livenessPollInterval) {
+		if fencer.isCommitRefused(fencer.startWatch(key)) {
+			return makeRefusal("mount %d of %s has written %s, and cannot save it", writer.Mount, fencer.formatSites(writer.Site), fragment.Format(id))
+		}
 	}
+	return nil
+}
+
+// isCommitRefused gives the mount as long as a silent one, in which it recovers from a cut that has just ended.
+func (fencer *fencer) isCommitRefused(current *watch) bool {
+	now := fencer.env.Now()
+	return current.refusedAt != 0 && now.Sub(current.refusedAt) < refusalValidity && now.Sub(current.startedAt) >= lease.Duration &&
+		current.unansweredCount <= minProbeCount
 }
 
 // requestRelease is recallWriter without the fence: it gives up if the mount is silent.
 func (fencer *fencer) requestRelease(id uint64, writer *pb.Writer) {
-	key, isDone := getReleaseKey(id, writer), false
-	fencer.scheduler.Go(func() {
-		fencer.probeMount(key)
-		isDone = true
-	})
-	for !isDone && fencer.isWatchNeeded(key) {
+	key := getReleaseKey(id, writer)
+	for started := fencer.startOptionalWatch(key); fencer.watches[key] == started && fencer.isWatchNeeded(key); {
 		fencer.waitForChange(id, livenessPollInterval)
 	}
 }
@@ -98,7 +114,17 @@ func (fencer *fencer) listSilentMounts(inode *pb.Inode, destination uint32) (sil
 }
 
 // isWriterSilent reports whether the wait for the writer of id is heading for a fence.
-func (fencer *fencer) isWriterSilent(id uint64) bool { return fencer.silentWriters[id] }
+func (fencer *fencer) isWriterSilent(id uint64) bool {
+	if len(fencer.watches) == 0 {
+		return false
+	}
+	writer := fencer.view.GetHeader(id).GetWriter()
+	if writer == nil {
+		return false
+	}
+	current := fencer.watches[getReleaseKey(id, writer)]
+	return current != nil && current.isAwaited && current.unansweredCount >= minProbeCount
+}
 
 func (fencer *fencer) isWatchNeeded(key watchKey) bool {
 	inode := fencer.view.GetHeader(key.fragment)
@@ -109,48 +135,69 @@ func (fencer *fencer) isWatchNeeded(key watchKey) bool {
 	return isWriter || state.HasLock(inode, key.holder.Mount)
 }
 
-func (fencer *fencer) startWatch(key watchKey) {
-	if fencer.watches[key] {
-		return
+// startWatch returns the watch of key for a call that waits for the mount. Earlier silence does not count.
+func (fencer *fencer) startWatch(key watchKey) *watch {
+	current := fencer.startOptionalWatch(key)
+	if !current.isAwaited {
+		current.isAwaited, current.unansweredCount = true, 0
 	}
-	fencer.watches[key] = true
-	fencer.scheduler.Go(func() {
-		defer delete(fencer.watches, key)
-		if fencer.probeMount(key) {
-			return
-		}
-		fencer.status.FenceCount++
-		fencer.config.Logger.Warn("fencing a mount that does not answer",
-			"fragment", fragment.Format(key.fragment), "mount", key.holder.Mount, "mount_site", key.holder.Site)
-		fencer.executeOwn(&pb.Operation{Fragment: key.fragment, Kind: &pb.Operation_FenceMount{FenceMount: &pb.FenceMount{Mount: key.holder.Mount}}})
-	})
+	return current
 }
 
-// probeMount returns false if the mount is silent. One that answers is awaited without a limit: its commit may take any time.
-func (fencer *fencer) probeMount(key watchKey) bool {
+// startOptionalWatch is startWatch for a request that no call waits for.
+func (fencer *fencer) startOptionalWatch(key watchKey) *watch {
+	current, now := fencer.watches[key], fencer.env.Now()
+	if current == nil {
+		current = &watch{startedAt: now}
+		fencer.watches[key] = current
+		fencer.scheduler.Go(func() { fencer.runWatch(key, current) })
+	}
+	current.requestedAt = now
+	return current
+}
+
+func (fencer *fencer) runWatch(key watchKey, current *watch) {
+	defer delete(fencer.watches, key)
+	if !fencer.probeMount(key, current) {
+		return
+	}
+	fencer.status.FenceCount++
+	fencer.config.Logger.Warn("fencing a mount that does not answer",
+		"fragment", fragment.Format(key.fragment), "mount", key.holder.Mount, "mount_site", key.holder.Site)
+	fencer.executeOwn(&pb.Operation{Fragment: key.fragment, Kind: &pb.Operation_FenceMount{FenceMount: &pb.FenceMount{Mount: key.holder.Mount}}})
+}
+
+// probeMount reports whether the mount must be fenced. One that answers never is: its commit may take any time.
+func (fencer *fencer) probeMount(key watchKey, current *watch) (needsFence bool) {
 	call := fencer.rpc.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: &pb.Probe{
 		Mount: key.holder.Mount, Fragment: key.fragment, ReleaseFence: key.releaseFence,
 	}}})
 	defer fencer.rpc.closeCall(call)
-	defer delete(fencer.silentWriters, key.fragment)
-	// Counting probes, not time, keeps a pause of this process from fencing a live mount.
-	for unansweredCount := 0; fencer.isWatchNeeded(key); {
+	for refusalCount := uint64(math.MaxUint64); fencer.isWatchNeeded(key); {
 		// The silence of the mount's site counts, so that one request does not wait for each of its mounts in turn.
-		isCutOff := unansweredCount >= minProbeCount && fencer.peers.isUnreachable(key.holder.Site)
-		if isCutOff || unansweredCount >= silenceProbeCount {
+		isSilent := current.unansweredCount >= silenceProbeCount || current.unansweredCount >= minProbeCount && fencer.peers.isUnreachable(key.holder.Site)
+		switch {
+		case current.refusedAt != 0 && fencer.env.Now().Sub(current.requestedAt) > unusedWatchTimeout:
 			return false
+		case isSilent:
+			return current.isAwaited
 		}
 		fencer.sendOneWay(fencer.rpc.getProbeAddress(key.holder), fencer.rpc.makeCopy(call))
-		fencer.scheduler.Sleep(probeInterval)
-		if unansweredCount++; len(call.replies) > 0 {
-			if key.releaseFence == 0 {
-				return true
-			}
-			call.replies, unansweredCount = nil, 0
+		wasAwaited := current.isAwaited
+		if fencer.scheduler.Sleep(probeInterval); current.isAwaited == wasAwaited {
+			current.unansweredCount++
 		}
-		if key.releaseFence != 0 {
-			fencer.silentWriters[key.fragment] = unansweredCount >= minProbeCount
+		if len(call.replies) == 0 {
+			continue
 		}
+		if key.releaseFence == 0 {
+			return false
+		}
+		reportedCount := call.replies[len(call.replies)-1].GetReply().GetSequence()
+		if reportedCount > refusalCount {
+			current.refusedAt = fencer.env.Now()
+		}
+		call.replies, current.unansweredCount, refusalCount = nil, 0, reportedCount
 	}
-	return true
+	return false
 }

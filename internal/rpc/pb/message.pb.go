@@ -310,6 +310,8 @@ type Message struct {
 	IsPeriodic bool `protobuf:"varint,15,opt,name=is_periodic,json=isPeriodic,proto3" json:"is_periodic,omitempty"`
 	// received_at_ns is not sent. A shard sets it to its own clock when this copy arrives.
 	ReceivedAtNs int64 `protobuf:"varint,110,opt,name=received_at_ns,json=receivedAtNs,proto3" json:"received_at_ns,omitempty"`
+	// compressed, between gateways only, is the zstd frame of a whole Message. No other field is then set.
+	Compressed []byte `protobuf:"bytes,111,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Reply
@@ -445,6 +447,13 @@ func (x *Message) GetReceivedAtNs() int64 {
 		return x.ReceivedAtNs
 	}
 	return 0
+}
+
+func (x *Message) GetCompressed() []byte {
+	if x != nil {
+		return x.Compressed
+	}
+	return nil
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -936,8 +945,8 @@ type Reply struct {
 	// them or, with Move.wait, because they are not at the destination yet.
 	Fragments []uint64        `protobuf:"fixed64,10,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
 	Verdicts  []ExtentVerdict `protobuf:"varint,11,rep,packed,name=verdicts,proto3,enum=roamfs.ExtentVerdict" json:"verdicts,omitempty"`
-	// sequence answers Prepare (the intent's serial), Deliver (the receive cursor), and Heartbeat and
-	// PullMoves (the end of the move log).
+	// sequence answers Prepare (the intent's serial), Deliver (the receive cursor), Heartbeat and
+	// PullMoves (the end of the move log), and a Probe with release_fence (the number of the mount's refused commits of that file).
 	Sequence uint64 `protobuf:"varint,12,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// moves answers PullMoves.
 	Moves []*Pointer `protobuf:"bytes,13,rep,name=moves,proto3" json:"moves,omitempty"`
@@ -1561,7 +1570,7 @@ type Grant struct {
 	// it by fragment.GetNameKey.
 	NameSerial  uint64 `protobuf:"varint,71,opt,name=name_serial,json=nameSerial,proto3" json:"name_serial,omitempty"`
 	MissingName []byte `protobuf:"bytes,73,opt,name=missing_name,json=missingName,proto3" json:"missing_name,omitempty"`
-	// is_path_only states that those leases answered. The permissions, the parent link and a missing name
+	// is_path_only states that those leases answered, or that the directory's writer may have buffered creates. The permissions, the parent link and a missing name
 	// are current. The times and counts may not be, and an entry with a child is current only if that
 	// child has the link.
 	IsPathOnly bool `protobuf:"varint,72,opt,name=is_path_only,json=isPathOnly,proto3" json:"is_path_only,omitempty"`
@@ -4801,7 +4810,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xd2\x0e\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xf2\x0e\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -4816,7 +4825,10 @@ const file_message_proto_rawDesc = "" +
 	"mayForward\x12\x1f\n" +
 	"\vis_periodic\x18\x0f \x01(\bR\n" +
 	"isPeriodic\x12$\n" +
-	"\x0ereceived_at_ns\x18n \x01(\x03R\freceivedAtNs\x12%\n" +
+	"\x0ereceived_at_ns\x18n \x01(\x03R\freceivedAtNs\x12\x1e\n" +
+	"\n" +
+	"compressed\x18o \x01(\fR\n" +
+	"compressed\x12%\n" +
 	"\x05reply\x18\x10 \x01(\v2\r.roamfs.ReplyH\x00R\x05reply\x12\"\n" +
 	"\x04read\x18\x11 \x01(\v2\f.roamfs.ReadH\x00R\x04read\x12.\n" +
 	"\bmutation\x18\x12 \x01(\v2\x10.roamfs.MutationH\x00R\bmutation\x121\n" +

@@ -52,7 +52,11 @@ func (node *Node) registerHandlers() {
 		return node.handleAdminCall(ctx, pki.Identity{Role: pki.RoleNode}, request)
 	})
 	node.gateway.HandleMessages(transport.ServiceShard, func(sourceSite uint32, payload []byte) {
-		if err := node.router.receiveFromNode(payload, 0); err != nil {
+		payload, err := decompressPayload(payload)
+		if err == nil {
+			err = node.router.receiveFromNode(payload, 0)
+		}
+		if err != nil {
 			node.logger.Error("dropped an invalid message", "source_site", sourceSite, "error", err)
 		}
 	})

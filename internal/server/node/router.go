@@ -88,7 +88,8 @@ func (router *router) sendMessage(message *pb.Message) {
 	}
 	encoded := newEnvelope(message, 0)
 	if encoded.to.site != router.node.site {
-		router.node.gateway.SendRepeated(encoded.to.site, message.Class, transport.ServiceShard, encoded.payload, encoded.getMaxDelay(), getRepetitionKey(message))
+		payload := compressPayload(message, encoded.payload)
+		router.node.gateway.SendRepeated(encoded.to.site, message.Class, transport.ServiceShard, payload, encoded.getMaxDelay(), getRepetitionKey(message))
 		return
 	}
 	router.routeEnvelope(encoded)
