@@ -148,7 +148,9 @@ func (rpc *rpcClient) callShard(to *pb.Address, request *pb.Message) *pb.Reply {
 	hasHeartbeats := to.Site != rpc.config.Site && to.Shard == rpc.config.Shard
 	for {
 		now := rpc.env.Now()
-		if rpc.peers.isUnreachable(to.Site) || !hasHeartbeats && now.Sub(call.lastAnswer) > fragment.RefusalTimeout && !rpc.peers.isResuming() {
+		// A flapping link gets one attempt, so that no caller which waits for isUnreachable or isSuspect spins.
+		isRefused := rpc.peers.isUnreachable(to.Site) || call.retryCount > 0 && rpc.peers.isRefused(to.Site)
+		if isRefused || !hasHeartbeats && now.Sub(call.lastAnswer) > fragment.RefusalTimeout && !rpc.peers.isResuming() {
 			return makeRefusal("shard %d of %s does not answer %s", to.Shard, rpc.formatSites(to.Site), rpc.formatSites(rpc.config.Site))
 		}
 		if now >= call.retryAt {

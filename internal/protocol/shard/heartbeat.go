@@ -95,9 +95,10 @@ func (heartbeats *heartbeatManager) sendHeartbeat(peer *peer, usage []*pb.Usage)
 }
 
 // probeSuspects sends extra heartbeats, and checks the pending requests, for as long as a peer is suspect.
+// It also wakes the leader during a shorter silence.
 func (heartbeats *heartbeatManager) probeSuspects() {
-	for hasSuspect := true; hasSuspect; {
-		hasSuspect = false
+	for {
+		hasSuspect := false
 		for _, peer := range heartbeats.peers.all {
 			if heartbeats.peers.isSuspect(peer.site) {
 				hasSuspect, peer.wasCutOff = true, heartbeats.peers.isCutOff(peer.site)
@@ -106,8 +107,10 @@ func (heartbeats *heartbeatManager) probeSuspects() {
 		}
 		if hasSuspect {
 			heartbeats.refusals.startRefusalChecks()
-			heartbeats.scheduler.Sleep(suspectProbeInterval)
+		} else if !heartbeats.peers.hasPeer(heartbeats.peers.mayBeInOutage) {
+			return
 		}
+		heartbeats.scheduler.Sleep(suspectProbeInterval)
 	}
 }
 

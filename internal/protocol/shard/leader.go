@@ -142,6 +142,7 @@ func (leader *Leader) RunTimers() clock.Instant {
 
 func (leader *Leader) runTasks() {
 	leader.peers.detectPause()
+	leader.peers.recordOutages()
 	leader.scheduler.Run()
 	leader.table.TakeUnsent(func(holder lease.Holder, recalls *pb.Recalls) {
 		leader.sendOneWay(leader.getHolderAddress(holder), &pb.Message{Body: &pb.Message_Recalls{Recalls: recalls}})

@@ -235,7 +235,7 @@ func (locator *locator) searchOwner(request *pb.Message) (reply *pb.Reply, owner
 // sendCopies sends the copies of a request that are due.
 func (locator *locator) sendCopies(call *call, pointer *pb.Pointer, progress *search) {
 	isFirst, isRetry := call.retryCount == 0 && progress.asked == 0, locator.env.Now() >= call.retryAt
-	progress.isBroadcast = progress.isBroadcast || locator.peers.isSuspect(pointer.Site)
+	progress.isBroadcast = progress.isBroadcast || locator.peers.isSuspect(pointer.Site) || locator.peers.isRefused(pointer.Site)
 	if isRetry {
 		progress.asked = progress.declined
 		locator.rpc.scheduleRetry(call, pointer.Site)
@@ -269,7 +269,7 @@ func (locator *locator) checkSearch(pointer *pb.Pointer, repairedSites uint32, p
 	switch isRepaired := repairedSites == locator.peers.repairedSites && locator.peers.isRepaired(pointer.Site); {
 	case isRepaired && locator.isLost(id, repairedSites, progress):
 		return makeCode(pb.Code_CODE_GONE)
-	case isRepaired && !locator.peers.hasPeer(locator.peers.isUnreachable), !locator.peers.isUnreachable(pointer.Site), !locator.hasSearchFailed(pointer, progress):
+	case isRepaired && !locator.peers.hasPeer(locator.peers.isUnreachable), !locator.peers.isRefused(pointer.Site), !locator.hasSearchFailed(pointer, progress):
 		return nil
 	case isRepaired:
 		return makeRefusal("no reachable site owns %s, which %s once owned", fragment.Format(id), locator.formatSites(pointer.Site))
@@ -286,7 +286,7 @@ func (locator *locator) hasSearchFailed(pointer *pb.Pointer, progress *search) b
 		return true
 	}
 	if slices.ContainsFunc(locator.peers.all, func(peer *peer) bool {
-		return progress.declined&(1<<peer.site) == 0 && !locator.peers.isUnreachable(peer.site)
+		return progress.declined&(1<<peer.site) == 0 && !locator.peers.isRefused(peer.site)
 	}) {
 		return false
 	}

@@ -70,7 +70,7 @@ func (resolver *intentResolver) getInDoubtTransaction(id uint64, intent *pb.Inte
 			reply := resolver.rpc.callShard(&pb.Address{Site: transaction.Site, Shard: transaction.Shard}, &pb.Message{
 				Body: &pb.Message_QueryDecision{QueryDecision: &pb.QueryDecision{Transaction: transaction, Fragment: id}},
 			})
-			started.isUnanswered = reply.Code == pb.Code_CODE_UNREACHABLE && !resolver.peers.isUnreachable(transaction.Site)
+			started.isUnanswered = reply.Code == pb.Code_CODE_UNREACHABLE && !resolver.peers.isRefused(transaction.Site)
 			if reply.Code == pb.Code_CODE_OK {
 				resolver.serveResolve(reply.Resolve)
 			}
@@ -81,7 +81,7 @@ func (resolver *intentResolver) getInDoubtTransaction(id uint64, intent *pb.Inte
 
 // checkCoordinator fails if the decision on intent cannot be had.
 func (resolver *intentResolver) checkCoordinator(id uint64, intent *pb.Intent) (failure *pb.Reply) {
-	if transaction := intent.Prepare.Transaction; resolver.getInDoubtTransaction(id, intent).isUnanswered || resolver.peers.isUnreachable(transaction.Site) {
+	if transaction := intent.Prepare.Transaction; resolver.getInDoubtTransaction(id, intent).isUnanswered || resolver.peers.isRefused(transaction.Site) {
 		return makeRefusal("%s awaits a decision of shard %d of %s, which does not answer", fragment.Format(id), transaction.Shard, resolver.formatSites(transaction.Site))
 	}
 	return nil

@@ -39,6 +39,8 @@ type peer struct {
 	recoveryEnd clock.Instant
 	// wasCutOff keeps isCutOff true until the next round trip.
 	wasCutOff bool
+	// outages has the recent ones that were shorter than a cut, oldest first.
+	outages []outage
 	// receiveRate is the bytes per second that the peer can send to this site, from the last reply to a heartbeat.
 	receiveRate int64
 	// pulledMoves is how much of the peer's move log the hints reflect.
