@@ -77,6 +77,7 @@ func (volume *Volume) viewInode(ctx context.Context, id uint64, query session.Qu
 }
 
 func (volume *Volume) readAttributes(ctx context.Context, id uint64, query session.Query) (view session.View, attributes Attributes, err error) {
+	query.MayOmitSlices = !query.Content && !fragment.IsDirectory(id)
 	err = volume.viewInode(ctx, id, query, func(current session.View, buffer *filebuffer.Buffer) {
 		view, attributes = current, buildAttributes(current, buffer)
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -114,6 +115,18 @@ func (writer *fileWriter) resolveView(authority session.View) (view session.View
 	return authority, isHeld
 }
 
+// readAuthority returns a view of id whose writer is current. A path pin has none, which would look like a fence.
+func (volume *Volume) readAuthority(ctx context.Context, id uint64, query session.Query) (session.View, error) {
+	view, err := volume.session.Read(ctx, id, session.Query{Content: query.Content, Uncached: query.Uncached, IsExact: true})
+	if err == nil && view.IsPinned {
+		view, err = volume.session.Read(ctx, id, session.Query{Uncached: true, IsExact: true})
+	}
+	if err == nil && view.IsPinned {
+		err = fmt.Errorf("the owner of %s does not answer: %w", fragment.Format(id), syscall.EHOSTUNREACH)
+	}
+	return view, err
+}
+
 // viewBuffer is Volume.viewInode while the write lease is held. If it is not, isConsumed is false.
 func (writer *fileWriter) viewBuffer(ctx context.Context, query session.Query, consume func(session.View, *filebuffer.Buffer)) (isConsumed bool, err error) {
 	writer.mutex.Lock()
@@ -124,7 +137,7 @@ func (writer *fileWriter) viewBuffer(ctx context.Context, query session.Query, c
 		if !isCached || query.Uncached {
 			generation := writer.generation
 			writer.mutex.Unlock()
-			view, err = writer.volume.session.Read(ctx, authority, session.Query{Content: query.Content, Uncached: query.Uncached, IsExact: true})
+			view, err = writer.volume.readAuthority(ctx, authority, query)
 			writer.mutex.Lock()
 			if err != nil {
 				return false, err

@@ -25,6 +25,8 @@ type Query struct {
 	IsWalk bool
 	// IsLocalOnly fails with EAGAIN instead of sending a request to another site.
 	IsLocalOnly bool
+	// MayOmitSlices accepts an inode with OmittedSliceCount.
+	MayOmitSlices bool
 	// Thread is the caller, or 0. It affects only what a miss brings.
 	Thread uint32
 }
@@ -126,7 +128,7 @@ func (session *Session) Forget(id uint64) {
 func BuildView(grant *pb.Grant, query Query) (view View, isAnswered bool) {
 	view = View{Inode: grant.Inode, OwnerSite: grant.OwnerSite, Content: grant.InlineContent, IsPinned: grant.IsPinned, IsPathOnly: grant.IsPathOnly}
 	switch {
-	case grant.IsPathOnly && !query.IsWalk:
+	case grant.IsPathOnly && !query.IsWalk, grant.Inode.OmittedSliceCount > 0 && !query.MayOmitSlices:
 		return View{}, false
 	case query.Name != "":
 		index, isListed := listing.SearchEntries(grant.Entries, query.Name)

@@ -15,13 +15,13 @@ const fetchSpacing = 10 * time.Millisecond
 
 // fetchSubject is what a read asks for.
 type fetchSubject struct {
-	id                    uint64
-	name                  string
-	list, content, isWalk bool
+	id                                   uint64
+	name                                 string
+	list, content, isWalk, mayOmitSlices bool
 }
 
 func getFetchSubject(id uint64, read *pb.Read) fetchSubject {
-	return fetchSubject{id, string(read.Name), read.List, read.Content, read.IsWalk}
+	return fetchSubject{id, string(read.Name), read.List, read.Content, read.IsWalk, read.MayOmitSlices}
 }
 
 // fetch is one read of a remote owner.
@@ -75,6 +75,7 @@ func (proxy *siteCache) startFetch(id uint64, original *pb.Read, mount uint64, c
 		KnownDataVersion: proxy.cache.GetKnownDataVersion(id), NeedsLease: original.NeedsLease, LeasesName: original.LeasesName,
 	}
 	read.IsWalk, read.BringsAttributes, read.ListedDirectory = original.IsWalk, original.BringsAttributes, original.ListedDirectory
+	read.MayOmitSlices = original.MayOmitSlices
 	if proxy.loads[id] != nil {
 		read.BringsNeighbors = false // A mount is already loading this part of the tree.
 	}

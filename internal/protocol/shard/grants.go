@@ -118,7 +118,7 @@ func (server *prefetchServer) buildGrants(load *pb.Load, session *lease.Session,
 }
 
 // loadInodes returns a grant without data for each of ids that is owned or, for a mount, cached. The others,
-// and those with an intent, have nil.
+// and those with an intent or with very many slices, have nil.
 func (server *prefetchServer) loadInodes(ids []uint64, holder lease.Holder) []*pb.Grant {
 	grants, now := make([]*pb.Grant, len(ids)), server.env.Now()
 	var uncachedIndices []int
@@ -131,9 +131,9 @@ func (server *prefetchServer) loadInodes(ids []uint64, holder lease.Holder) []*p
 		}
 	}
 	haveIntents := server.view.HaveIntents(uncached)
-	for index, inode := range server.view.GetInodes(uncached) {
-		if inode != nil && !haveIntents[index] && !server.orphans.isPurging(inode.Id) {
-			grants[uncachedIndices[index]] = &pb.Grant{Inode: inode, OwnerSite: server.config.Site}
+	for index, inode := range server.view.GetHeaders(uncached) {
+		if inode != nil && !haveIntents[index] && !server.orphans.isPurging(inode.Id) && inode.OmittedSliceCount <= maxUnrequestedSliceCount {
+			grants[uncachedIndices[index]] = &pb.Grant{Inode: server.view.AddSlices(inode), OwnerSite: server.config.Site}
 		}
 	}
 	return grants

@@ -15,6 +15,8 @@ import (
 const (
 	// listingStarvationDelay is how long a listing waits for intents before it refuses new ones.
 	listingStarvationDelay = 50 * time.Millisecond
+	// maxUnrequestedSliceCount, about 1 MB, bounds the slices of a grant that a stat or a guess causes.
+	maxUnrequestedSliceCount = 1 << 14
 )
 
 // getReader returns the mount on whose behalf request reads or mutates.
@@ -99,7 +101,8 @@ func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
 
 // mayLease reports whether the reply to request may have a lease on inode.
 func (server *readServer) mayLease(request *pb.Message, inode *pb.Inode, intents []*pb.Intent) bool {
-	return state.FindLeaseConflict(intents) == nil && !server.grantor.isEarlyRefresh(request) && server.grantor.isGrantable(inode, getReader(request))
+	return inode.OmittedSliceCount == 0 && state.FindLeaseConflict(intents) == nil &&
+		!server.grantor.isEarlyRefresh(request) && server.grantor.isGrantable(inode, getReader(request))
 }
 
 // bringsListing reports whether the reply to request has all entries of directory.
@@ -149,6 +152,8 @@ func (server *readServer) waitUntilReadable(request *pb.Message) (inode *pb.Inod
 			return nil, nil, makeCode(pb.Code_CODE_NOT_OWNER)
 		case server.orphans.isPurging(id), read.NeedsLease && server.grantor.isFrozen(id):
 			server.waitForChange(id, livenessPollInterval)
+		case inode.Writer == nil && read.MayOmitSlices && inode.OmittedSliceCount > maxUnrequestedSliceCount:
+			return inode, intents, nil
 		case inode.Writer == nil || inode.Writer.Mount == getReader(request):
 			return server.view.AddSlices(inode), intents, nil
 		case request.Class >= pb.Class_CLASS_PREFETCH:

@@ -128,7 +128,7 @@ type Inode struct {
 	// retired_directories has the directories of links that a sealed tree has replaced. A lease does not cover it.
 	RetiredDirectories []uint64 `protobuf:"fixed64,44,rep,packed,name=retired_directories,json=retiredDirectories,proto3" json:"retired_directories,omitempty"`
 	// omitted_slice_count is the number of slices that this copy lacks. It is 0 except in the stored row of a file
-	// with pages, and beside a Grant.slice_patch.
+	// with pages, beside a Grant.slice_patch, and after Read.may_omit_slices.
 	OmittedSliceCount uint32 `protobuf:"varint,80,opt,name=omitted_slice_count,json=omittedSliceCount,proto3" json:"omitted_slice_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

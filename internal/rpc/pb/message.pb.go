@@ -1402,7 +1402,9 @@ type Read struct {
 	ListedDirectory uint64 `protobuf:"fixed64,130,opt,name=listed_directory,json=listedDirectory,proto3" json:"listed_directory,omitempty"`
 	// leases_name makes the sender's site lease the missing name by itself, even if it has the whole
 	// directory. A site that does not own the directory replies at once, without a grant.
-	LeasesName    bool `protobuf:"varint,131,opt,name=leases_name,json=leasesName,proto3" json:"leases_name,omitempty"`
+	LeasesName bool `protobuf:"varint,131,opt,name=leases_name,json=leasesName,proto3" json:"leases_name,omitempty"`
+	// may_omit_slices accepts, for a file with very many slices, a grant without them and without a lease.
+	MayOmitSlices bool `protobuf:"varint,132,opt,name=may_omit_slices,json=mayOmitSlices,proto3" json:"may_omit_slices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1542,6 +1544,13 @@ func (x *Read) GetLeasesName() bool {
 	return false
 }
 
+func (x *Read) GetMayOmitSlices() bool {
+	if x != nil {
+		return x.MayOmitSlices
+	}
+	return false
+}
+
 // Grant is the state of a fragment at one instant between a request and its reply. Without a
 // serial it may answer that request only.
 type Grant struct {
@@ -1574,7 +1583,7 @@ type Grant struct {
 	// are current. The times and counts may not be, and an entry with a child is current only if that
 	// child has the link.
 	IsPathOnly bool `protobuf:"varint,72,opt,name=is_path_only,json=isPathOnly,proto3" json:"is_path_only,omitempty"`
-	// slice_patch is present exactly if inode omits its slices, which only the reply to a mutation may do.
+	// slice_patch is present exactly if inode omits its slices in the reply to a mutation.
 	SlicePatch *SlicePatch `protobuf:"bytes,80,opt,name=slice_patch,json=slicePatch,proto3" json:"slice_patch,omitempty"`
 	// destination_site, in the reply to Inspect, is where a handoff in progress is taking the fragment.
 	DestinationSite uint32 `protobuf:"varint,110,opt,name=destination_site,json=destinationSite,proto3" json:"destination_site,omitempty"`
@@ -4909,7 +4918,7 @@ const file_message_proto_rawDesc = "" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
 	"\tSiteSpace\x12.\n" +
 	"\x13move_capacity_bytes\x18\x01 \x01(\x04R\x11moveCapacityBytes\x12\x17\n" +
-	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xa5\x04\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xce\x04\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -4927,7 +4936,8 @@ const file_message_proto_rawDesc = "" +
 	"\x11brings_attributes\x18H \x01(\bR\x10bringsAttributes\x12*\n" +
 	"\x10listed_directory\x18\x82\x01 \x01(\x06R\x0flistedDirectory\x12 \n" +
 	"\vleases_name\x18\x83\x01 \x01(\bR\n" +
-	"leasesNameJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
+	"leasesName\x12'\n" +
+	"\x0fmay_omit_slices\x18\x84\x01 \x01(\bR\rmayOmitSlicesJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xfe\x04\n" +
 	"\x05Grant\x12#\n" +
