@@ -188,7 +188,7 @@ func (server *mutationServer) makeMutationReply(request *pb.Message, run *execut
 		case grant.Inode == nil && id == result.Created:
 			grant.Inode = state.NewInode(id, run.operations[1].GetCreateInode().Inode, run.timeNs)
 			grant.OwnerSite = fragment.GetHome(id)
-		case grant.Inode == nil:
+		case grant.Inode == nil || hasIntentOf(server.view.GetIntents(id), mutation):
 			continue
 		case kept != nil:
 			grant.Serial, grant.IsPatch = kept.GetSerial(id), true
@@ -204,6 +204,15 @@ func (server *mutationServer) makeMutationReply(request *pb.Message, run *execut
 		reply.Grants = append(reply.Grants, grant)
 	}
 	return server.grantor.attachSession(reply, session, request)
+}
+
+// hasIntentOf reports whether the fragment with intents still lacks the effect of mutation. That happens
+// if it has moved here after the mutation made it a participant.
+func hasIntentOf(intents []*pb.Intent, mutation *pb.Mutation) bool {
+	return slices.ContainsFunc(intents, func(intent *pb.Intent) bool {
+		origin := intent.Prepare.Origin
+		return origin.GetMount() == mutation.Mount && origin.GetSequence() == mutation.Sequence
+	})
 }
 
 // mutationKey identifies a mutation and its repetitions.
