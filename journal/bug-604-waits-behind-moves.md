@@ -7,4 +7,4 @@
 **Renames.** After a failed release, a large directory refuses new transactions until its next one, but that attempt went to the end of the channel's queue. It now goes to the head.
 Starting to drain only at the head, as suggested, would have stalled the channel for the intents instead.
 
-**Tests.** `mobility/remote_save_waits_for_migration_budget` and `mobility/large_directory_move_blocks_renames`. No test in Go shows the second.
+**Tests.** `mobility/remote_save_waits_for_migration_budget` and `mobility/large_directory_move_blocks_renames`. `TestRenameOutOfLargeDirectoryDoesNotWaitForOtherMoves` shows the second in Go.

@@ -1,4 +1,4 @@
-# Bug 611: a dead mount is fenced separately for each fragment (open)
+# Bug 611: a dead mount is fenced separately for each fragment (fixed in part)
 
 **Found by** the independent tester of the core (a model). After a mount died while unpacking a tree, one `stat` took 18 s and an `ls -l` of six files 21 s.
 
@@ -19,6 +19,21 @@ With it, the `stat` took 4.1 s and the `ls -l` 0.1 s.
 **Why it was undone.** The independent tester of the fix (a model) showed that a mount which paused for 5.5 s lost the returned writes of a file that was requested for only 0.7 s
 (`sealing/short_wait_fences_paused_mount`). The guarantees give each file 3 s, and a wait is better than discarded writes. Any bound on the total wait takes those 3 s from the later files.
 
-**Left to try.** A fence that loses nothing needs no wait, but the owner does not know which leases have buffered changes. Fencing the leases of one *call* together, such as those of a path, would shorten the `stat` only.
+## Fixed: the directories of a path
 
-**Test.** `history/dead_mount_is_fenced_per_fragment` is an expected failure.
+The write lease of a directory permits only buffered creates. They change neither its permissions nor an existing entry, so a path walk now gets those without waiting for the writer, and without fencing it.
+The owner still asks for the release, so that later walks get a lease. The `stat` takes 3.1 s instead of 18, whatever the depth (`TestPathWalkDoesNotWaitForWritersOfDirectories`).
+
+**Cost.** A walk through a directory that is being filled gets no lease. Through one whose writer has died, that lasts until a call needs its listing, its times or a missing name.
+
+## Open: one timeout for each file
+
+`ls -l` is a series of calls, and asks for the second file only when the first has returned. A mount that is paused looks like a dead one until it resumes. So either each file gets its own 3 s, or some file is fenced less than 3 s after its first request.
+`history/dead_mount_is_fenced_per_fragment` requires the second and `sealing/short_wait_fences_paused_mount` the first, and only proof of the mount's death could satisfy both. Its watchdog has that proof after a kill, but no connection, and nothing has it after a power loss.
+
+**Second attempt, dropped.** After a listing, the first wait for a silent writer started the probes of its other files in that directory, and a file was fenced only once a call really waited for it. In the simulation, five files then took under 6 s.
+The real `ls -l` took 6.5 s, because it first waited for the directory itself. And the same thread's `open` of a second file would have discarded that file's writes at once, which is the loss that undid the first attempt.
+
+A mount that cannot trace its callers also still waits for each directory of a path: the kernel asks for permissions and for `stat` with one request.
+
+**Test.** `history/dead_mount_is_fenced_per_fragment` is an expected failure for its `ls -l`.

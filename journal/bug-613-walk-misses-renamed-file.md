@@ -11,7 +11,7 @@ inspects only directories and new files.
 **What that left.** A subtree that keeps changing never gives two equal passes, so the walk ended after eight with a success that was a guess. Failing whenever the passes differ would make `hold` fail on
 every shot that is being rendered.
 
-**The second fix.** A directory records the data version of its latest *relink*: a rename from or to another directory, a hard link, or the removal of a subdirectory. Creates, removals of files and renames within it are none.
+**The second fix.** A directory records the data version of its latest *relink*: a rename from or to another directory, a hard link to a file that has no name in it yet, or the removal of a subdirectory. Creates, removals of files and renames within it are none.
 The command succeeds only if, in some pass, each directory that it found was listed and had the relink version of the previous pass, or 0 if it is new. Otherwise it fails with `EBUSY`, and `hold` restores the previous holds.
 
 Take an instant between those two passes, and a path from the root at that instant. No entry of it can have left its directory before the second listing, so that pass has checked each directory of the path. None has

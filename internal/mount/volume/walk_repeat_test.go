@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -74,7 +75,11 @@ func TestWalkFailsOnlyIfRenamesCanHideAFile(t *testing.T) {
 			if directory.Inode.Id == shot {
 				return volume.Rename(ctx, nil, first, second, 0)
 			}
-			return volume.Rename(ctx, nil, second, first, 0)
+			if expectedErrno != 0 {
+				return volume.Rename(ctx, nil, second, first, 0)
+			}
+			_, err := volume.Link(ctx, nil, handle.GetFile(), shot, first.Name)
+			return errors.Join(err, volume.Unlink(ctx, nil, shot, second.Name))
 		}
 		walk.visit = func(_ context.Context, grants []*pb.Grant) error {
 			if slices.ContainsFunc(grants, func(grant *pb.Grant) bool { return grant.Inode.Id == handle.GetFile() }) {

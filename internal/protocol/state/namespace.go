@@ -78,7 +78,7 @@ func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error 
 	}
 	countEntry(directory, current, -1)
 	countEntry(directory, entry, 1)
-	if directory.DataVersion++; operation.IsRelink {
+	if directory.DataVersion++; operation.IsRelink && (current.Child != 0 || !edit.hasOtherName(directory.Id, entry)) {
 		directory.RelinkVersion = directory.DataVersion
 	}
 	edit.changedEntries = append(edit.changedEntries, &pb.ChildLink{Directory: directory.Id, Entry: entry})
@@ -89,6 +89,13 @@ func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error 
 	directory.MtimeNs, directory.CtimeNs = timeNs, timeNs
 	edit.addWrite(func() { edit.state.storeEntry(directory.Id, entry) })
 	return nil
+}
+
+// hasOtherName reports whether this shard knows another name of entry.Child in directory. No listing of it misses that child then.
+func (edit *change) hasOtherName(directory uint64, entry *pb.Entry) bool {
+	return slices.ContainsFunc(edit.state.GetHeader(entry.Child).GetLinks(), func(link *pb.ParentLink) bool {
+		return link.Directory == directory && !bytes.Equal(link.Name, entry.Name)
+	})
 }
 
 // checkEntryCounts follows all operations, so that a rename within a full directory succeeds.

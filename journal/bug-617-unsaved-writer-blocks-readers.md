@@ -1,0 +1,18 @@
+# Bug 617: a mount that could not save its bytes blocked every user of the file
+
+**Found by** the independent tester of the core (a model). With two nodes of an extent set down at tokyo, a mount there appended to a file of vancouver. `stat`, `cat` and `ls -l` at vancouver hung for 700 s, until a node returned.
+
+**Cause.** The fix of [602](bug-602-save-waits-for-move.md) never fences a mount that answers. This one answered each probe, kept its bytes and retried for ever.
+
+**Fix.** The answer to a request for a release has the number of the mount's refused commits of that file. Once it has grown, and the owner has been asking for 3 s, the waiting calls get `EHOSTUNREACH`.
+The mount keeps its lease and its bytes. The owner stops asking a second after the last call, so that a later pause of the mount fences nothing.
+
+| Option | Why not |
+|---|---|
+| Fence after 3 s of refusals | It discards returned writes of a live mount. |
+| Report the outcome of the latest commit | A refusal from a cut that has just ended would refuse the owner's own site. |
+| Report only the commit that the request starts | It can queue behind a retry, so the refusal would take two timeouts. |
+
+**Cost.** The file is unavailable at its owner's site, too, until the writer can save or is killed.
+
+**Tests.** `TestWaitForWriterWithRefusedCommitsIsRefused`, `TestReleaseRequestCountsRefusedCommits`, `storage/unsaved_writer_blocks_readers`.
