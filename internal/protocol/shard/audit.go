@@ -18,6 +18,7 @@ type extentAuditor struct {
 	locator       *locator
 	stager        *extentStager
 	compactor     *compactor
+	scanner       *sliceScanner
 }
 
 func newExtentAuditor(
@@ -26,28 +27,29 @@ func newExtentAuditor(
 ) *extentAuditor {
 	return &extentAuditor{
 		termContext: term, moves: moves, stagingCounts: stagingCounts, peers: peers, rpc: rpc, locator: locator,
-		stager: stager, compactor: compactor,
+		stager: stager, compactor: compactor, scanner: newSliceScanner(term),
 	}
 }
 
 func (auditor *extentAuditor) serveAudit(request *pb.Message) *pb.Reply {
 	audit := request.GetAuditExtents()
 	reply := &pb.Reply{Verdicts: make([]pb.ExtentVerdict, len(audit.Claims))}
+	scans := auditor.scanner.scanClaimedFiles(audit) // It yields, so all headers are read afterwards.
 	inodes := map[uint64]*pb.Inode{}
 	for index, claim := range audit.Claims {
 		if inodes[claim.File] == nil {
 			inodes[claim.File] = auditor.view.GetHeader(claim.File)
 			auditor.compactor.recordAudit(inodes[claim.File])
 		}
-		reply.Verdicts[index] = auditor.decideVerdict(inodes[claim.File], claim, audit.Site)
+		reply.Verdicts[index] = auditor.decideVerdict(inodes[claim.File], claim, audit.Site, scans[claim.File])
 	}
 	return reply
 }
 
 // decideVerdict decides what site does with an extent of the header inode, which is nil if it is not owned here.
 // An extent is kept if a command may still make site its owner. A sealed root keeps what it has references
-// to, whose claims have no fence.
-func (auditor *extentAuditor) decideVerdict(inode *pb.Inode, claim *pb.ExtentClaim, site uint32) pb.ExtentVerdict {
+// to, whose claims have no fence. scan may be nil or outdated.
+func (auditor *extentAuditor) decideVerdict(inode *pb.Inode, claim *pb.ExtentClaim, site uint32, scan *sliceScan) pb.ExtentVerdict {
 	file, id := claim.File, fragment.GetExtentID(claim.Extent)
 	switch {
 	case inode == nil && auditor.locator.mayBeCreated(file):
@@ -62,9 +64,15 @@ func (auditor *extentAuditor) decideVerdict(inode *pb.Inode, claim *pb.ExtentCla
 		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
 	case !auditor.view.MayUseExtent(inode, id):
 		return pb.ExtentVerdict_EXTENT_VERDICT_FREE
+	case inode.OmittedSliceCount > 0:
+		isNeeded := func(named uint32) bool { return named == site || auditor.peers.isRemoved(named) }
+		if site == auditor.config.Site || !scan.isCurrent(inode) || slices.ContainsFunc(fragment.ListSites(scan.foreignSites[id]), isNeeded) {
+			return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+		}
+		return pb.ExtentVerdict_EXTENT_VERDICT_CACHE
 	}
 	verdict := pb.ExtentVerdict_EXTENT_VERDICT_FREE
-	for _, slice := range auditor.view.AddSlices(inode).Slices {
+	for _, slice := range inode.Slices {
 		if fragment.GetExtentID(slice.Extent) != id {
 			continue
 		}

@@ -51,6 +51,16 @@ func (view View) AddSlices(header *pb.Inode) *pb.Inode {
 	return header
 }
 
+// ListPagedSlices returns the slices in up to maxPageCount pages of file, from the page of offset on.
+func (view View) ListPagedSlices(file, offset uint64, maxPageCount int) (listed []*pb.Slice) {
+	view.rows.Scan(makeRowKey(file, rowSlicePage), makePageKey(file, offset+1), func(_, value []byte) bool {
+		listed = append(listed, decodePage(value)...)
+		maxPageCount--
+		return maxPageCount > 0
+	})
+	return listed
+}
+
 // MayUseExtent returns false only if no slice of the file with header names the extent id.
 func (view View) MayUseExtent(header *pb.Inode, id fragment.ExtentID) bool {
 	return header.OmittedSliceCount == 0 || view.getExtentUses(header.Id, id) > 0
