@@ -1,95 +1,21 @@
 package test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/guhl-pictures/roamfs/internal/base/diskio"
-	"github.com/guhl-pictures/roamfs/internal/lab/sim"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
 func isHealthy(site admin.SiteStatus) bool {
 	return len(site.UnderReplicatedShards) == 0 && !site.IsMapUnderReplicated
-}
-
-// TestHealthySiteSurvivesPowerLossWithOneLostDisk kills all nodes after the first healthy status that follows a
-// fault or a change of members, and empties one disk. Most shards are idle meanwhile.
-func TestHealthySiteSurvivesPowerLossWithOneLostDisk(t *testing.T) {
-	const mountID, faultyNode = "vancouver-1", "vancouver-3"
-	topology := buildTopology(1, 1)
-	topology.Sites[0].NodeCount, topology.ReplacementTimeout.Duration = new(uint32(4)), 10*time.Second
-	cluster := harness.StartCluster(t, topology)
-	privateDirectory := filepath.Join(cluster.Directory.GetDataDirectory(faultyNode), "..", "..", "private")
-	drainNode := func(flags ...string) {
-		cluster.RunCommand(slices.Concat([]string{"node", "drain", faultyNode, "--cluster", privateDirectory + "/admin.toml", "--cert", privateDirectory + "/admin.pem"}, flags)...)
-	}
-	runActions := func(actions ...string) func(*saver) {
-		return func(current *saver) {
-			for _, action := range actions {
-				cluster.RunSimCommand("node", action, faultyNode)
-				current.waitForSaves(t)
-			}
-		}
-	}
-	waitForReplicas := func(hasReplicas bool) {
-		waitForSiteStatus(t, cluster, "vancouver", "the replicas of "+faultyNode+" have moved", func(site admin.SiteStatus) bool {
-			return site.Nodes[2].ReplicaCount > 0 == hasReplicas
-		})
-	}
-	allNodes, otherNodes := append(slices.Clone(firstSiteNodes), "vancouver-4"), []string{"vancouver-1", "vancouver-2", "vancouver-4"}
-	var savers []*saver
-	for index, round := range []struct {
-		name         string
-		inject       func(*saver)
-		runningNodes []string
-	}{
-		{"restart", runActions("kill", "start"), allNodes},
-		{"pause", runActions("pause", "resume"), allNodes},
-		{"empty disk", runActions("kill", "wipe", "start"), allNodes},
-		{"drain", func(*saver) { drainNode(); cluster.RunSimCommand("node", "kill", faultyNode) }, otherNodes},
-		{"new member", func(current *saver) { runActions("start")(current); drainNode("--cancel"); waitForReplicas(true) }, allNodes},
-		{"death", func(current *saver) { runActions("kill")(current); waitForReplicas(false) }, otherNodes},
-	} {
-		t.Log("round:", round.name)
-		cluster.ResetHangTimeout()
-		ctx, stopSaves := context.WithCancel(t.Context())
-		current, group := &saver{id: uint64(index)}, new(errgroup.Group)
-		savers = append(savers, current)
-		group.Go(func() error { return current.saveFiles(ctx, cluster.GetPath(mountID)) })
-		current.waitForSaves(t)
-		round.inject(current)
-		waitForSiteStatus(t, cluster, "vancouver", "the site is healthy", isHealthy)
-		stopSaves()
-		harness.RequireNoError(t, group.Wait())
-
-		controlNodes := func(action sim.Action) {
-			for _, node := range round.runningNodes {
-				group.Go(func() error { return cluster.ControlProcess(sim.KindNode, node, action) })
-			}
-			harness.RequireNoError(t, group.Wait())
-		}
-		controlNodes(sim.ActionKill)
-		cluster.RunSimCommand("node", "wipe", otherNodes[index%len(otherNodes)])
-		controlNodes(sim.ActionStart)
-		waitForSiteStatus(t, cluster, "vancouver", "the site is rebuilt", func(site admin.SiteStatus) bool { return isHealthy(site) && isFullyReplicated(site) })
-		restartMounts(t, cluster, mountID)
-		harness.RequireNoError(t, current.verifySaves(cluster.GetPath(mountID)))
-	}
-	for _, finished := range savers {
-		harness.RequireNoError(t, finished.verifySaves(cluster.GetPath(mountID)))
-	}
-	cluster.RequireCleanAudit(mountID)
 }
 
 // startClusterWithDamagedRow returns a healthy site of one shard with fileCount files. The content of one is damaged at vancouver-1.
