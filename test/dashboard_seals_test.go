@@ -36,4 +36,27 @@ func TestDashboardShowsSealsAndCopies(t *testing.T) {
 		}
 		expectTexts(t, renderPage(t, address), ">2 sealed trees<", ">1 with a copy at tokyo<", ">sealed<", ">copy at tokyo<")
 	})
+
+	root = cluster.GetPath("tokyo-1", "library")
+	address = startServer(t, exec.Command(string(harness.Program), "dashboard", root), findURL)
+	cluster.RunSimCommand("link", "vancouver", "tokyo", "--down")
+	for path, expectedTexts := range map[string][]string{
+		"python":       {`{"tokyo":1000,"vancouver":1000}`, `"refusal_count":0,"partial":false`},
+		"python/inner": {`{"vancouver":2}`, `"refusal_count":0,"partial":false`},
+		"":             {`{"tokyo":2000,"vancouver":2000}`, `"partial":true`},
+	} {
+		expectResponse(t, "GET", address+"count.json?path="+path, http.StatusOK, append(expectedTexts, `"pending_copies_by_site":{},"from_local_copy":true`)...)
+	}
+	expectResponse(t, "GET", address+"survey.json?offset=0&path=python", http.StatusOK, `"count":1`, `"owner":"vancouver"`)
+	expectOutput(t, exec.Command(string(harness.Program), "where", root+"/python/inner/file"), true, "1000 B at tokyo")
+	expectOutput(t, exec.Command(string(harness.Program), "where", "-r", "--json", root+"/python"), true, `"tokyo": 1000`)
+	expectOutput(t, exec.Command(string(harness.Program), "where", root+"/oak/v2"), false, "vancouver owns")
+	t.Run("browser in a cut", func(t *testing.T) {
+		if _, err := exec.LookPath("chromium"); err != nil {
+			t.Skip("the program chromium is not installed; .ci/run installs it")
+		}
+		page := renderPage(t, address+"#python")
+		expectTexts(t, page, ">copy at tokyo<", "counted from this site's copy", ">2.0 KiB<")
+		expectNoText(t, page, "≥ 0 B")
+	})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -46,7 +47,7 @@ func printResult[Result any](command *cobra.Command, method control.Method[struc
 }
 
 func writeLocation(table io.Writer, location control.Location) {
-	fmt.Fprintf(table, "owner\t%s (epoch %d)\nreplicas\t%s\n", location.Owner, location.Epoch, strings.Join(location.Replicas, ", "))
+	fmt.Fprintf(table, "owner\t%s (epoch %d)\nreplicas\t%s\n", location.Owner, location.Epoch, cmp.Or(strings.Join(location.Replicas, ", "), "unknown"))
 	for _, site := range slices.Sorted(maps.Keys(location.BytesBySite)) {
 		fmt.Fprintf(table, "data\t%s at %s\n", humanize.IBytes(location.BytesBySite[site]), site)
 	}

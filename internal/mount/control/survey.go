@@ -49,7 +49,9 @@ type TreeCount struct {
 	// CopiesBySite and PendingCopiesBySite count those trees by the sites in SealInfo.
 	CopiesBySite        map[string]int `json:"copies_by_site"`
 	PendingCopiesBySite map[string]int `json:"pending_copies_by_site"`
-	Moves               []TreeMove     `json:"moves"`
+	// UsesLocalCopy is that of volume.TreeCount.
+	UsesLocalCopy bool       `json:"from_local_copy,omitempty"`
+	Moves         []TreeMove `json:"moves"`
 	// Refusals has the causes for some of the RefusalCount fragments that were unreachable.
 	Refusals     []string `json:"refusals,omitempty"`
 	RefusalCount int      `json:"refusal_count"`
@@ -102,7 +104,7 @@ func (methods *placement) countTree(ctx context.Context, call *Call, _ struct{})
 		return permission.IsGranted(call.Caller, permission.Read|permission.Search, mode, uid, gid)
 	})
 	result := TreeCount{
-		Distribution: methods.nameDistribution(count.Distribution), IsPartial: count.IsPartial,
+		Distribution: methods.nameDistribution(count.Distribution), IsPartial: count.IsPartial, UsesLocalCopy: count.UsesLocalCopy,
 		Moves: []TreeMove{}, Refusals: count.Refusals, RefusalCount: count.RefusalCount,
 		IsSealed: root.IsSealed, SealedTreeCount: len(count.Seals), CopiesBySite: map[string]int{}, PendingCopiesBySite: map[string]int{},
 	}

@@ -18,7 +18,7 @@ type Location struct {
 	OwnerSite uint32
 	// Placement is the owner's reason why the fragment is staying or moving.
 	Placement string
-	// Replicas names the nodes that store the fragment's shard at OwnerSite.
+	// Replicas names the nodes that store the fragment's shard at OwnerSite. It is nil if that site is unreachable.
 	Replicas []string
 	// BytesBySite sums the inline content and the slices by the site that stores them.
 	BytesBySite map[uint32]uint64
@@ -54,7 +54,11 @@ func addStoredBytes(bytesBySite map[uint32]uint64, grant *pb.Grant) {
 func (volume *Volume) Locate(ctx context.Context, id uint64) (Location, error) {
 	reply, err := volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{fragment.GetFragmentID(id)}, ExplainPlacement: true})
 	if err != nil {
-		return Location{}, err
+		local, err := volume.inspectLocalCopy(ctx, fragment.GetFragmentID(id), err)
+		if err != nil {
+			return Location{}, err
+		}
+		reply = &pb.Reply{Grants: []*pb.Grant{local}, Placement: "its owner is unreachable; this site has a complete copy, and others may have one that is not listed"}
 	}
 	grant := reply.Grants[0]
 	location := Location{Inode: grant.Inode, Placement: reply.Placement, OwnerSite: grant.OwnerSite, BytesBySite: map[uint32]uint64{}}
@@ -64,6 +68,9 @@ func (volume *Volume) Locate(ctx context.Context, id uint64) (Location, error) {
 			return Location{}, err
 		}
 		addSealedBytes(location.BytesBySite, &pb.Grant{Inode: view.Inode, OwnerSite: grant.OwnerSite}, grant.Inode.Seal)
+	}
+	if grant.IsPinned {
+		return location, nil
 	}
 	if location.Replicas, err = volume.config.Connection.GetAdminClient().ListReplicaNames(ctx, grant.OwnerSite, fragment.GetShard(id)); err != nil {
 		return Location{}, fmt.Errorf("list the replicas at %s: %w: %w", volume.config.Connection.GetConfig().GetSiteName(grant.OwnerSite), syscall.EHOSTUNREACH, err)

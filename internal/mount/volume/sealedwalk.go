@@ -29,7 +29,7 @@ func (walk *walk) processSealed(ctx context.Context, root *pb.Grant, ids ...uint
 		if node, err = tree.GetNode(remaining[0]); err != nil {
 			break
 		}
-		grant := &pb.Grant{Inode: node.Inode, OwnerSite: root.OwnerSite}
+		grant := &pb.Grant{Inode: node.Inode, OwnerSite: root.OwnerSite, IsPinned: root.IsPinned}
 		if len(walk.addToTotals([]*pb.Grant{grant})) == 0 {
 			continue
 		}

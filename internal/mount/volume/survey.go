@@ -30,6 +30,8 @@ type TreeCount struct {
 	HoldSite uint32
 	// Seals has the seal of each counted sealed tree, including one that contains the subtree's root.
 	Seals map[*pb.Seal]struct{}
+	// UsesLocalCopy states that some of them were counted without their owner, so other sites may have more copies.
+	UsesLocalCopy bool
 	// Moves has an element for each pair of sites between which fragments are moving or have just moved.
 	Moves []*TreeMove
 	// Refusals has up to maxReportedRefusalCount causes, with paths, of the RefusalCount fragments that were unreachable.
@@ -42,6 +44,9 @@ type TreeCount struct {
 // ListSubdirectories returns the entries of directory that are directories. It does not count as use.
 func (volume *Volume) ListSubdirectories(ctx context.Context, directory uint64) ([]*pb.Entry, error) {
 	grant, err := volume.inspectFragment(ctx, fragment.GetFragmentID(directory))
+	if err != nil {
+		grant, err = volume.inspectLocalCopy(ctx, fragment.GetFragmentID(directory), err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +120,7 @@ func (volume *Volume) CountTree(ctx context.Context, root uint64, rootPath strin
 			count.Seals[seal] = struct{}{}
 		}
 		count.addSealedNode(node, seal)
+		count.UsesLocalCopy = count.UsesLocalCopy || node.IsPinned
 		return nil
 	}
 	err := walk.visitAll(ctx)
@@ -125,24 +131,32 @@ func (volume *Volume) CountTree(ctx context.Context, root uint64, rootPath strin
 // ListReachableSubdirectories returns the subdirectories of directory that the mount's site owns or has pinned.
 // It does not need the owner of directory, and its result may be incomplete.
 func (volume *Volume) ListReachableSubdirectories(ctx context.Context, directory uint64) ([]*pb.Entry, error) {
-	byShard := make([][]*pb.Entry, volume.config.Connection.GetConfig().ShardCount)
+	replies, err := volume.callLocalShards(ctx, func() *pb.Message {
+		return &pb.Message{Body: &pb.Message_FindChildren{FindChildren: &pb.FindChildren{SubdirectoriesOf: directory}}}
+	})
+	var entries []*pb.Entry
+	for _, reply := range replies {
+		for _, link := range reply.GetLinks() {
+			entries = append(entries, link.Entry)
+		}
+	}
+	slices.SortFunc(entries, func(a, b *pb.Entry) int { return bytes.Compare(a.Name, b.Name) })
+	return entries, err
+}
+
+// callLocalShards sends a request to each shard of the mount's site. After an error, some replies are nil.
+func (volume *Volume) callLocalShards(ctx context.Context, newRequest func() *pb.Message) ([]*pb.Reply, error) {
+	replies := make([]*pb.Reply, volume.config.Connection.GetConfig().ShardCount)
 	group, ctx := errgroup.WithContext(ctx)
-	for shard := range byShard {
-		group.Go(func() error {
-			reply, err := volume.session.Call(ctx, &pb.Message{
-				Fragment: fragment.NewID(volume.config.Connection.GetIdentity().Site, uint32(shard), 1, true), // It selects the shard.
-				Body:     &pb.Message_FindChildren{FindChildren: &pb.FindChildren{SubdirectoriesOf: directory}},
-			})
-			for _, link := range reply.GetLinks() {
-				byShard[shard] = append(byShard[shard], link.Entry)
-			}
+	for shard := range replies {
+		group.Go(func() (err error) {
+			request := newRequest()
+			request.Fragment = fragment.NewID(volume.GetSite(), uint32(shard), 1, true) // It selects the shard.
+			replies[shard], err = volume.session.Call(ctx, request)
 			return err
 		})
 	}
-	err := group.Wait()
-	entries := slices.Concat(byShard...)
-	slices.SortFunc(entries, func(a, b *pb.Entry) int { return bytes.Compare(a.Name, b.Name) })
-	return entries, err
+	return replies, group.Wait()
 }
 
 func partitionEntries(entries []*pb.Entry) (directories, files []*pb.Entry) {

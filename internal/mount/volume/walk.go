@@ -85,7 +85,7 @@ func (walk *walk) visitAll(ctx context.Context) error {
 	root, err := walk.volume.inspectFragment(ctx, fragment.GetFragmentID(walk.subtree.Root))
 	return walk.runTasks(ctx, func(ctx context.Context) error {
 		if err != nil {
-			return walk.handleFailure(ctx, walk.subtree.Root, err)
+			return walk.handleInspectFailure(ctx, walk.subtree.Root, err)
 		}
 		if fragment.IsSealed(walk.subtree.Root) {
 			return walk.processSealed(ctx, root, walk.subtree.Root)
@@ -224,7 +224,7 @@ func (walk *walk) processChildren(ctx context.Context, remaining []uint64) error
 	for refusalCount := 0; len(remaining) > 0; {
 		reply, err := walk.volume.inspectBatch(ctx, &pb.Inspect{Fragments: remaining})
 		if err != nil && !errors.Is(err, syscall.ESTALE) {
-			if err := walk.handleFailure(ctx, remaining[0], err); err != nil {
+			if err := walk.handleInspectFailure(ctx, remaining[0], err); err != nil {
 				return err
 			}
 			if refusalCount++; refusalCount >= maxRefusalCount {

@@ -127,6 +127,7 @@ function createSealNotes(tree) {
   });
   const summary = tree.sealed ? "sealed" : `${formatCount(tree.sealed_trees)} sealed ${tree.sealed_trees === 1 ? "tree" : "trees"}`;
   return [createNote("muted", summary),
+    ...(tree.from_local_copy ? [createNote("warning", "counted from this site's copy without the owner, so other copies may not be listed")] : []),
     ...describeCopies("good", "copy", tree.copies_by_site), ...describeCopies("warning", "pending copy", tree.pending_copies_by_site)];
 }
 
