@@ -51,7 +51,8 @@ func TestMain(m *testing.M) {
 
 // Daemon is the RPC service of the process that serves the mount.
 type Daemon struct {
-	lookupCount atomic.Int64
+	activeReadCount atomic.Int64
+	lookupCount     atomic.Int64
 	*fusedev.Device
 	backend       *memoryBackend
 	fs            *fileSystem
@@ -116,10 +117,18 @@ func runDaemon(mountPoint string) error {
 	go func() {
 		defer stop()
 		rpc.ServeConn(os.Stdin)
+		// A read-ahead may still need a lookup of the daemon's own, and would retry for a minute if nothing served that.
+		for deadline := time.Now().Add(drainTimeout); daemon.activeReadCount.Load() > 0 && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
 	}()
 	err = mount.device.Serve(ctx, func(request *fusedev.Request) syscall.Errno {
 		if request.Opcode < fusedev.OpcodeCount {
 			daemon.requestCounts[request.Opcode].Add(1)
+		}
+		if request.Opcode == fusedev.OpRead {
+			daemon.activeReadCount.Add(1)
+			defer daemon.activeReadCount.Add(-1)
 		}
 		daemon.applyDelay(request.Opcode, true)
 		defer daemon.applyDelay(request.Opcode, false)
