@@ -8,7 +8,8 @@
 | `TestCertificatesAreRenewedAndRevoked` called `stat` instead of reading. | It requires both refusals. With the read alone it failed once: the read was refused for its extent while the lease lasted, so no shard had been refused and logged. |
 | Seed 2334 of `TestRandomPaging` | It passes at 16208b8 and later with `-seed 2334 -seeds 1`. A seed replays only on its own commit, and that of the failure is not recorded. |
 | The profiles `methods` and `rwf-append`, and `--overlap` | Still not in CI. |
-| The wait in `TestSmallFilesSurviveDeathOfTheirLeader`, three loosened assertions about the page cache, the mutant `renewal-suspension`, and the checkers' exemptions | Not examined. |
+| Three loosened assertions about the page cache | `TestPagesOfAClosedFileOutliveItsLease` requires exactly one READ again, and `TestPagesAreRefusedInACut` no longer sleeps after the heal; both passed 24 of 24 runs under load. `TestAppendLeavesTheKernelTheTrueSize` accepts only the true size, the marker, or the marker plus the append, not any size from 2^61. |
+| The wait in `TestSmallFilesSurviveDeathOfTheirLeader`, the mutant `renewal-suspension`, and the checkers' exemptions | Not examined. |
 
 The independent tester of the checker's new rule for `fsync` after a refused `close` (a model) noted that it accepts `EIO` without a proof that bytes were lost. The same holds for the history's Go clients at their `Close`.
 

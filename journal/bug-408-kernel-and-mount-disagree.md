@@ -15,3 +15,7 @@ Giving the surviving directory a new node ID was rejected: the processes inside 
 
 **Tests:** `TestRemovalKeepsToTheDirectoryThatTheKernelResolved`, `TestLinkFindsFileWhoseOtherLinkWasRemoved`, `TestCreateInRemovedDirectoryFails`,
 `TestCreateFollowsSymlinkThatAnotherMountCreated`.
+
+**A later case**, found by the independent tester of the clients (a model): on one mount, `link` gave `ENOENT` in 1 to 3% of its calls beside `ftruncate` and a mapping. The mount's own lookup of the size takes no lock, so the kernel could store
+the count after an unlink and then subtract that unlink. Those lookups now carry one more link around an unlink, and other replies count as one too low, so that the next one is not ignored.
+`TestLookupOfTheSizeDoesNotAnticipateAnUnlink` and `link_misses_file_beside_ftruncate.py` show it.

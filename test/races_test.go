@@ -12,6 +12,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 
 	"github.com/guhl-pictures/roamfs/internal/lab/sim"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
@@ -24,7 +25,7 @@ func startCachedCluster(t *testing.T, topology *sim.Topology) *harness.Cluster {
 
 // TestAppendLeavesTheKernelTheTrueSize checks the size at which a concurrent cached read would end.
 // The kernel's own result, its outdated size plus the length, lies inside the other mount's record.
-// The marker is safe too, because it sends the read to the mount.
+// The marker is safe too, because it sends the read to the mount. An append at the marker adds its length.
 func TestAppendLeavesTheKernelTheTrueSize(t *testing.T) {
 	cluster := startCachedCluster(t, buildTopology(1, 2))
 	local := openTestFile(t, cluster.GetPath("vancouver-1", "log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
@@ -35,7 +36,7 @@ func TestAppendLeavesTheKernelTheTrueSize(t *testing.T) {
 	var cached unix.Statx_t
 	harness.RequireNoError(t, errors.Join(remoteErr, localErr,
 		unix.Statx(int(reader.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached)))
-	if cached.Size != 1010 && cached.Size < 1<<61 {
+	if cached.Size != 1010 && cached.Size != kernelcache.SizeMarker && cached.Size != kernelcache.SizeMarker+10 {
 		t.Errorf("the kernel's size is %d, expected 1010 or the marker", cached.Size)
 	}
 }

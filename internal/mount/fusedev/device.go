@@ -63,7 +63,10 @@ type Device struct {
 	orderStates       sync.Map
 	pageNotifications notificationCounter
 	writeBacks        writeBackLog
-	background        backgroundCounts
+	relay             *Relay
+	// relayDescriptor is the relay's descriptor of the connection.
+	relayDescriptor int
+	background      backgroundCounts
 }
 
 // Mount mounts an empty FUSE file system whose permissions the kernel checks. Calls on it block until Serve.
@@ -124,7 +127,7 @@ func (device *Device) initializeConnection(options Options) error {
 }
 
 func (device *Device) openClones() error {
-	for range cloneCount {
+	for range cloneCount + 1 {
 		clone, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 		if err != nil {
 			return fmt.Errorf("open %s: %w", devicePath, err)
@@ -134,7 +137,11 @@ func (device *Device) openClones() error {
 			return fmt.Errorf("FUSE_DEV_IOC_CLONE: %w", err)
 		}
 	}
-	return nil
+	relayClone := device.clones[cloneCount]
+	device.clones = device.clones[:cloneCount]
+	relay, err := newRelay(relayClone)
+	device.relay, device.relayDescriptor = relay, relayClone
+	return err
 }
 
 // GetNumber returns the device number of the mount, as in stat(2).
@@ -159,6 +166,9 @@ func (device *Device) Close() error {
 	err := device.file.Close()
 	for _, clone := range device.clones {
 		err = errors.Join(err, unix.Close(clone))
+	}
+	if device.clones != nil && device.relay != nil {
+		err = errors.Join(err, device.relay.closeFiles())
 	}
 	device.clones = nil
 	return err

@@ -33,7 +33,7 @@ func (device *Device) isolateThread() error {
 	if err := unix.Unshare(unix.CLONE_FILES); err != nil {
 		return fmt.Errorf("unshare(CLONE_FILES): %w", err)
 	}
-	for _, descriptor := range append([]int{device.descriptor}, device.clones...) {
+	for _, descriptor := range append([]int{device.descriptor, device.relayDescriptor}, device.clones...) {
 		if err := unix.Close(descriptor); err != nil {
 			return fmt.Errorf("close a thread's copy of %s: %w", devicePath, err)
 		}

@@ -22,6 +22,7 @@ func (device *Device) InvalidateAttributes(nodeID uint64) error {
 func (device *Device) InvalidatePages(nodeID uint64, offset, length int64) error {
 	if offset >= 0 {
 		defer device.pageNotifications.addNotification(nodeID)()
+		defer device.relay.takeRequests()
 	}
 	return device.sendNotification(fuse.NOTIFY_INVAL_INODE, getBytes(&fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}))
 }

@@ -66,6 +66,7 @@ func (state *orderState) finishRequest() {
 
 // WaitForEmptyQueue returns once the workers have read the requests that the kernel has queued now, or with false after a timeout.
 func (device *Device) WaitForEmptyQueue() (isEmpty bool) {
+	defer device.relay.takeRequests()
 	deadline := time.Now().Add(queueTimeout)
 	waitWhile(func() bool {
 		isEmpty = true

@@ -58,6 +58,9 @@ func (request *Request) getInputBuffer() []byte {
 
 // releaseInputBuffer replaces the input by a copy of its own length.
 func (request *Request) releaseInputBuffer() {
+	if request.inputBuffer == nil {
+		return
+	}
 	request.setInput(slices.Clone(request.input))
 	inputBufferPool.Put(request.inputBuffer)
 	request.inputBuffer = nil

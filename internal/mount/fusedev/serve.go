@@ -92,6 +92,7 @@ func (device *Device) Serve(ctx context.Context, handle Handler) error {
 		interrupts: interruptTable{cancels: map[uint64]context.CancelFunc{}},
 	}
 	server.ctx, server.stop = context.WithCancelCause(ctx)
+	device.relay.serveQueue(server, stopEvent)
 	server.addReader()
 	<-server.ctx.Done()
 	if _, err := stopFile.Write(getBytes(new(uint64(1)))); err != nil {
@@ -134,15 +135,20 @@ func (worker *worker) serveRequests() {
 	worker.device.orderStates.Store(&worker.order, nil)
 	defer worker.device.orderStates.Delete(&worker.order)
 	for worker.parkIfAbove(worker.readerLimit) && worker.receiveRequest() {
-		switch request := &worker.request; request.Opcode {
-		case opInterrupt:
-			input, _ := ParseInput[fuse.InterruptIn](request)
-			worker.interrupts.interruptRequest(input.Unique)
-		case OpForget, OpBatchForget: // These have no reply, and their handlers do not block.
-			_ = worker.handle(request)
-		default:
-			worker.serveRequest(request)
-		}
+		worker.device.relay.takeRequests()
+		worker.dispatchRequest()
+	}
+}
+
+func (worker *worker) dispatchRequest() {
+	switch request := &worker.request; request.Opcode {
+	case opInterrupt:
+		input, _ := ParseInput[fuse.InterruptIn](request)
+		worker.interrupts.interruptRequest(input.Unique)
+	case OpForget, OpBatchForget: // These have no reply, and their handlers do not block.
+		_ = worker.handle(request)
+	default:
+		worker.serveRequest(request)
 	}
 }
 

@@ -21,11 +21,16 @@ type writeBackLog struct {
 	latestRequests sync.Map
 }
 
-func (log *writeBackLog) recordRequest(request *Request) {
+func isWriteBack(request *Request) bool {
 	if request.Opcode != OpWrite {
-		return
+		return false
 	}
-	if input, _ := ParseInput[fuse.WriteIn](request); input.WriteFlags&fuse.WRITE_CACHE == 0 {
+	input, _ := ParseInput[fuse.WriteIn](request)
+	return input.WriteFlags&fuse.WRITE_CACHE != 0
+}
+
+func (log *writeBackLog) recordRequest(request *Request) {
+	if !isWriteBack(request) {
 		return
 	}
 	for { // Two workers can arrive here in either order.
@@ -46,7 +51,11 @@ func (device *Device) ForgetWriteBacks(nodeID uint64) {
 func (request *Request) WriteUnlessWrittenBack(data []byte, earlierRequest uint64, isRelevant func(nodeID uint64) bool) (isWritten bool) {
 	log := &request.worker.device.writeBacks
 	log.readLock.Lock()
-	unlock := sync.OnceFunc(log.readLock.Unlock)
+	allowRelay := request.worker.device.relay.excludeRelay()
+	unlock := sync.OnceFunc(func() {
+		allowRelay()
+		log.readLock.Unlock()
+	})
 	defer unlock()
 	for nodeID, unique := range log.latestRequests.Range {
 		if unique.(uint64) > earlierRequest && isRelevant(nodeID.(uint64)) {

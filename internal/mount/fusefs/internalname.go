@@ -147,7 +147,7 @@ func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64)) (
 			fetchErr.Store(&err)
 			return syscall.EIO
 		}
-		attributes.Expiry = 0
+		attributes.Expiry, attributes.LinkCount = 0, fs.cache.KeepLinkCount(file, attributes.LinkCount)
 		output := fusedev.NewOutput[fuse.EntryOut](request.Request)
 		output.NodeId, _ = grant.AddInode(request.NodeId, &attributes)
 		if output.Attr = convertAttributes(&attributes); !grant.IsIgnored() {

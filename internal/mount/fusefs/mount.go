@@ -75,7 +75,7 @@ func Attach(mountPoint string, options fusedev.Options, logger *slog.Logger) (*M
 }
 
 func (mount *Mount) startWatchdog(mountPoint string) (err error) {
-	if mount.watchdog, err = watchdog.Start(mount.device.GetFile(), mountPoint, kernelcache.SizeMarker, mount.logger); err == nil {
+	if mount.watchdog, err = watchdog.Start(mount.device, mountPoint, kernelcache.SizeMarker, mount.logger); err == nil {
 		mount.cache.SetWatchdog(mount.watchdog.Table)
 	}
 	return err

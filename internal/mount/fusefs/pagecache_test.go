@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
-	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
@@ -339,7 +338,6 @@ func TestPagesAreRefusedInACut(t *testing.T) {
 	}
 	reader.Wait()
 	mount.callDaemon("SetCutOff", false)
-	time.Sleep(kernelcache.ReplyMargin) // Until then, the thread's next fault can count as a repetition of the refused one.
 	data, err = readMapping(lastBytes)
 	expectBytes(t, "the mapping", data, err, "bbb")
 }
@@ -360,13 +358,13 @@ func TestPagesOfAClosedFileOutliveItsLease(t *testing.T) {
 	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	path := mount.addFile("file", "content")
-	for _, expectsRead := range []bool{true, false} {
+	for _, expectedCount := range []int64{1, 0} {
 		file, err := os.Open(path)
 		checkError(t, err)
 		data, err := readWithSendfile(file, 100, 0)
 		expectBytes(t, "sendfile", data, errors.Join(err, file.Close()), "content")
-		if count := mount.takeCounts().Requests[fusedev.OpRead]; count > 0 != expectsRead {
-			t.Errorf("received %d READ requests with expectsRead=%t", count, expectsRead)
+		if count := mount.takeCounts().Requests[fusedev.OpRead]; count != expectedCount {
+			t.Errorf("received %d READ requests, expected %d", count, expectedCount)
 		}
 		time.Sleep(memoryLeaseDuration)
 	}

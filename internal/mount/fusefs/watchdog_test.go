@@ -165,3 +165,35 @@ func TestKilledWatchdogIsReplaced(t *testing.T) {
 	mount.pauseDaemon(t)
 	waitUntil(t, "the last page is dropped", func() bool { return !isResident(t, mapping) })
 }
+
+func TestWatchdogDropsDirtyPagesOfAPausedMountAndKeepsTheirStores(t *testing.T) {
+	t.Parallel()
+	const pageCount = 6000
+	mount, pageSize := startMount(t, directReadsVariable+"=1"), os.Getpagesize()
+	expected := []byte(strings.Repeat(".", pageCount*pageSize-1))
+	mount.addFile("file", string(expected))
+	mount.addFile("other", "content")
+	file := mount.openFile("file", os.O_RDWR)
+	mapping := mount.mapForStores(file, len(expected))
+	for offset := 0; offset < len(expected); offset += pageSize {
+		mapping[offset], expected[offset] = 'S', 'S'
+	}
+	resume := mount.pauseDaemon(t)
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer resume()
+	reader.Go(func() { mount.expectContent("other", "content") }) // Its request is relayed too.
+	waitUntil(t, "all pages are dropped and the size is the marker", func() bool {
+		for end := len(mapping); end > 0; end -= pageSize {
+			if isResident(t, mapping[:end]) {
+				return false
+			}
+		}
+		return hasMarker(t, file)
+	})
+	resume()
+	checkError(t, file.Sync())
+	if actual, err := os.ReadFile(file.Name()); err != nil || string(actual) != string(expected) {
+		t.Errorf("the file has %d stores (error %v), expected %d", strings.Count(string(actual), "S"), err, pageCount)
+	}
+}

@@ -13,6 +13,8 @@ type sentAttributes struct {
 	content     contentSerial
 	// linkCount is that of a file. The kernel lowers its own count at an unlink, and refuses to link a file whose count is 0.
 	linkCount uint32
+	// unlinkedUntil is the time by which the kernel has done that for the latest unlink.
+	unlinkedUntil instant
 	// skipped, unless it is zero, was in a later reply that the kernel ignored, or stored because it had just evicted the inode.
 	skipped permissions
 	// isUnconfirmed states that permissions has changed, and the kernel may have ignored each reply with it.
@@ -59,6 +61,9 @@ func (sent *sentAttributes) recordReply(attributes *volume.Attributes) {
 		}
 	}
 	sent.permissions, sent.content, sent.linkCount = getPermissions(attributes), getContentSerial(attributes), attributes.LinkCount
+	if getNow() < sent.unlinkedUntil { // The kernel may store this count first.
+		sent.linkCount -= min(sent.linkCount, 1)
+	}
 }
 
 // GetChangeDelay returns how long a reply with attributes must be withheld. The kernel marks an inode's
@@ -83,5 +88,20 @@ func (sent *sentAttributes) hasPermissions(attributes *volume.Attributes) bool {
 
 // RecordUnlink records that the kernel lowers its link count of id, which may be 0.
 func (cache *Cache) RecordUnlink(id uint64) {
-	cache.updateNode(id, func(node *node) { node.sent.linkCount -= min(node.sent.linkCount, 1) })
+	cache.updateNode(id, func(node *node) {
+		node.sent.linkCount -= min(node.sent.linkCount, 1)
+		node.sent.unlinkedUntil = getNow().addDuration(contentionDuration)
+	})
+}
+
+// KeepLinkCount returns the link count for the reply to Backend.LookUpFile, which no application sees. The kernel can store
+// it before it subtracts an unlink that count lacks already.
+func (cache *Cache) KeepLinkCount(id uint64, count uint32) (kernelCount uint32) {
+	kernelCount = count
+	cache.updateNode(id, func(node *node) {
+		if count > 0 && (node.sent.linkCount > count || getNow() < node.sent.unlinkedUntil) {
+			kernelCount++
+		}
+	})
+	return kernelCount
 }

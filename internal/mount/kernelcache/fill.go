@@ -135,7 +135,9 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 
 // commitFill precedes the reply. From then on a drop includes the pages, and blocks until the reply is written.
 func (pages *pageState) commitFill(committed *fill, fileSize uint64, thread uint32) {
-	pages.removeFill(committed)
+	if pages.removeFill(committed); pages.storerCount > 0 {
+		pages.watchdogSlot.RecordStores()
+	}
 	if pages.mayExist, pages.filledAt = true, getNow(); committed.waitingSince != 0 {
 		pages.priorityUntil = max(pages.priorityUntil, pages.filledAt+min(pages.filledAt-committed.waitingSince, instant(fillTimeout)))
 	}

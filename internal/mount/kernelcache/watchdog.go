@@ -16,7 +16,11 @@ func (cache *Cache) SetWatchdog(table *watchdog.Table) { cache.watchdog = table 
 
 // armWatchdog returns false if the watchdog is revoking file. It requires the stripe's lock.
 func (cache *Cache) armWatchdog(file uint64, pages *pageState, expiry clock.Instant) bool {
-	return cache.watchdog.Arm(&pages.watchdogSlot, file, expiry) && (!pages.size.hasLastPage || pages.watchdogSlot.RecordPadding(pages.size.paddedSize))
+	isArmed := cache.watchdog.Arm(&pages.watchdogSlot, file, expiry)
+	if pages.mayHaveStores() {
+		pages.watchdogSlot.RecordStores()
+	}
+	return isArmed && (!pages.size.hasLastPage || pages.watchdogSlot.RecordPadding(pages.size.paddedSize))
 }
 
 // disarmWatchdog requires the stripe's lock.

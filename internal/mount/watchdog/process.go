@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"os"
@@ -33,20 +34,21 @@ func RunIfRequested() {
 		return
 	}
 	memory, err := mapSharedMemory(os.NewFile(tableDescriptor, "watchdog table"))
-	if err != nil {
+	relay, relayErr := fusedev.InheritRelay([fusedev.RelayFileCount]int{firstRelayDescriptor, firstRelayDescriptor + 1, firstRelayDescriptor + 2})
+	if err = cmp.Or(err, relayErr); err != nil {
 		fmt.Fprintf(os.Stderr, "%s is only for the process that \"roamfs mount\" starts: %v\n", startArgument, err)
 		os.Exit(1)
 	}
-	runWatchdog(memory, fusedev.InheritDevice(deviceDescriptor))
+	runWatchdog(memory, fusedev.InheritDevice(deviceDescriptor), relay)
 	os.Exit(0)
 }
 
-func runWatchdog(memory *sharedMemory, device *fusedev.Device) {
+func runWatchdog(memory *sharedMemory, device *fusedev.Device, relay *fusedev.Relay) {
 	mountProcess, stop := os.Getppid(), make(chan os.Signal, 1)
 	signal.Notify(stop, stopSignal)
 	signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGPIPE) // A service manager signals both processes.
 	fmt.Print(readyLine)
-	watcher := &watcher{memory: memory, dropper: newDropper(device)}
+	watcher := &watcher{memory: memory, dropper: newDropper(device), relayRequests: relay.RelayRequests}
 	for !watcher.isStopping.Load() {
 		nextDeadline := watcher.claimSlots(clock.Now())
 		select {
@@ -71,6 +73,9 @@ type watcher struct {
 	*dropper
 	revocations sync.WaitGroup
 	isStopping  atomic.Bool
+	// relayRequests is fusedev.Relay.RelayRequests. relayMutex is held during it.
+	relayRequests func(isNeeded func() bool)
+	relayMutex    sync.Mutex
 }
 
 // claimSlots starts to revoke the files whose deadline is not after now, and returns the earliest other deadline.
@@ -89,11 +94,25 @@ func (watcher *watcher) claimSlots(now clock.Instant) (nextDeadline clock.Instan
 	return nextDeadline
 }
 
+// answerWriteBacks lets the kernel drop dirty pages while isBlocked returns true.
+func (watcher *watcher) answerWriteBacks(isBlocked func() bool) {
+	watcher.relayMutex.Lock()
+	defer watcher.relayMutex.Unlock()
+	watcher.relayRequests(func() bool { return isBlocked() && !watcher.isStopping.Load() })
+}
+
 // revokeFile raises the size only once the padded pages are dropped, whose zeros would become data. That
 // waits for a short reply which the mount process has computed and not written.
 func (watcher *watcher) revokeFile(slot *sharedSlot, deadline clock.Instant) {
 	nodeID, marker := slot.nodeID.Load(), watcher.memory.sizeMarker
-	watcher.revocations.Go(func() { watcher.dropPages(nodeID, 0) })
+	var isDropped atomic.Bool
+	watcher.revocations.Go(func() {
+		defer isDropped.Store(true)
+		watcher.dropPages(nodeID, 0)
+	})
+	if slot.mayHaveStores.Load() {
+		go watcher.answerWriteBacks(func() bool { return !isDropped.Load() && slot.state.Load() < 0 })
+	}
 	watcher.dropPages(nodeID, slot.paddingOffset.Load())
 	for slot.isRaisePostponed.Load() && slot.state.Load() == makeClaim(deadline, phaseDropping) && !watcher.isStopping.Load() {
 		time.Sleep(settleDuration)

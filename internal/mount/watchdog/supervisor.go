@@ -12,13 +12,15 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 )
 
 const (
 	// startArgument is the first argument of the watchdog. A program that lacks RunIfRequested rejects it.
 	startArgument = "--mount-watchdog"
 	// The watchdog inherits these descriptors.
-	deviceDescriptor, tableDescriptor = 3, 4
+	deviceDescriptor, tableDescriptor, firstRelayDescriptor = 3, 4, 5
 	// stopSignal tells it that the mount process has stopped serving. Unlike SIGTERM, nothing else sends it.
 	stopSignal = syscall.Signal(50)
 	// readyLine is its output once it handles stopSignal.
@@ -34,7 +36,7 @@ type Supervisor struct {
 	// Table is shared with the watchdog.
 	Table *Table
 
-	device     *os.File
+	device     *fusedev.Device
 	mountPoint string
 	logger     *slog.Logger
 	process    atomic.Pointer[os.Process]
@@ -42,9 +44,8 @@ type Supervisor struct {
 	stopping, stopped chan struct{}
 }
 
-// Start returns once the watchdog of a mount is ready. device is the first descriptor of its connection, and
-// sizeMarker the size that a file gets without a lease. mountPoint only labels the process.
-func Start(device *os.File, mountPoint string, sizeMarker uint64, logger *slog.Logger) (_ *Supervisor, err error) {
+// Start returns once the watchdog of a mount is ready. sizeMarker is the size that a file gets without a lease. mountPoint only labels the process.
+func Start(device *fusedev.Device, mountPoint string, sizeMarker uint64, logger *slog.Logger) (_ *Supervisor, err error) {
 	supervisor := &Supervisor{device: device, mountPoint: mountPoint, logger: logger, stopping: make(chan struct{}), stopped: make(chan struct{})}
 	if supervisor.Table, err = newTable(sizeMarker, supervisor.killProcess); err == nil {
 		started := make(chan error)
@@ -93,7 +94,7 @@ func (supervisor *Supervisor) superviseProcess(started chan<- error) {
 func (supervisor *Supervisor) runProcess(onReady func()) error {
 	command := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{os.Args[0], startArgument, supervisor.mountPoint}, Dir: "/", Env: append(os.Environ(), "GOMAXPROCS=2"),
-		ExtraFiles: []*os.File{supervisor.device, supervisor.Table.file},
+		ExtraFiles: append([]*os.File{supervisor.device.GetFile(), supervisor.Table.file}, supervisor.device.GetRelay().ListFiles()...),
 		// A terminal's Ctrl-Z and a signal to the process group must not pause it.
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: stopSignal},
 	}
@@ -106,6 +107,7 @@ func (supervisor *Supervisor) runProcess(onReady func()) error {
 		return err
 	}
 	supervisor.process.Store(command.Process)
+	defer supervisor.device.GetRelay().RecordExit()
 	output := bufio.NewReader(pipe)
 	firstLine, _ := output.ReadString('\n') // Wait reports why a line is incomplete.
 	if firstLine == readyLine {

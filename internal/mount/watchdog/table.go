@@ -47,6 +47,8 @@ type sharedSlot struct {
 	paddingOffset atomic.Uint64
 	// isRaisePostponed states that a caller will read the size after a reply that is not written yet.
 	isRaisePostponed atomic.Bool
+	// mayHaveStores states that a page can be dirty.
+	mayHaveStores atomic.Bool
 }
 
 // sharedMemory is mapped by both processes.
@@ -112,6 +114,7 @@ func (table *Table) Arm(slot *Slot, nodeID uint64, expiry clock.Instant) bool {
 		}
 		slot.shared.nodeID.Store(nodeID)
 		slot.shared.paddingOffset.Store(math.MaxInt64)
+		slot.shared.mayHaveStores.Store(false)
 		slot.AllowRaise()
 	}
 	state := slot.shared.state.Load()
@@ -192,4 +195,11 @@ func (slot *Slot) RecordPadding(fileSize uint64) bool {
 		slot.shared.paddingOffset.Store(fileSize)
 	}
 	return slot.shared.state.Load() >= 0
+}
+
+// RecordStores has the watchdog answer write-backs while it drops the pages of the file of slot.
+func (slot *Slot) RecordStores() {
+	if slot.shared != nil {
+		slot.shared.mayHaveStores.Store(true)
+	}
 }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -44,7 +45,18 @@ func (f methodFile) runWrite(t transfer) error {
 	return checkWritten("write", length, len(t.buffer), err)
 }
 
+// runTransfer repeats an asynchronous read after EINTR, which a write-back of any of this process's mappings can cause.
 func (f methodFile) runTransfer(t transfer) (length int, err error) {
+	const maxAttemptCount = 100
+	for range maxAttemptCount {
+		if length, err = f.attemptTransfer(t); t.isWrite || !errors.Is(err, unix.EINTR) || f.method != history.MethodAIO && f.method != history.MethodIOUring {
+			break
+		}
+	}
+	return length, err
+}
+
+func (f methodFile) attemptTransfer(t transfer) (length int, err error) {
 	switch {
 	case f.method == history.MethodAIO:
 		length, err = t.submitAIO()
