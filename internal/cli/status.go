@@ -98,6 +98,9 @@ func formatShardHealth(site admin.SiteStatus) string {
 		if node.Degradation != nil {
 			health += ", " + node.Name + " is degraded"
 		}
+		if node.HasUncopiedData {
+			health += ", " + node.Name + " may have the only copy of some file data"
+		}
 	}
 	if len(site.LeaderlessShards) > 0 {
 		health += fmt.Sprintf(", no leader for %v", site.LeaderlessShards)

@@ -394,6 +394,8 @@ type ExtentReplicaSet struct {
 	Learners []uint32 `protobuf:"varint,3,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// learner_version is the version of the site map that has added learners, or 0.
 	LearnerVersion uint64 `protobuf:"varint,4,opt,name=learner_version,json=learnerVersion,proto3" json:"learner_version,omitempty"`
+	// uncopied_voters is that of ReplicaSet.
+	UncopiedVoters []uint32 `protobuf:"varint,5,rep,packed,name=uncopied_voters,json=uncopiedVoters,proto3" json:"uncopied_voters,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -454,6 +456,13 @@ func (x *ExtentReplicaSet) GetLearnerVersion() uint64 {
 		return x.LearnerVersion
 	}
 	return 0
+}
+
+func (x *ExtentReplicaSet) GetUncopiedVoters() []uint32 {
+	if x != nil {
+		return x.UncopiedVoters
+	}
+	return nil
 }
 
 type ExtentPut struct {
@@ -1734,12 +1743,13 @@ const file_extent_proto_rawDesc = "" +
 	"\vreplica_set\x18\x0e \x01(\v2\x18.roamfs.ExtentReplicaSetR\n" +
 	"replicaSet\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04dataB\x06\n" +
-	"\x04kind\"\x89\x01\n" +
+	"\x04kind\"\xb2\x01\n" +
 	"\x10ExtentReplicaSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\rR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x03 \x03(\rR\blearners\x12'\n" +
-	"\x0flearner_version\x18\x04 \x01(\x04R\x0elearnerVersion\"\xa4\x01\n" +
+	"\x0flearner_version\x18\x04 \x01(\x04R\x0elearnerVersion\x12'\n" +
+	"\x0funcopied_voters\x18\x05 \x03(\rR\x0euncopiedVoters\"\xa4\x01\n" +
 	"\tExtentPut\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x1c\n" +
 	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x12#\n" +

@@ -410,8 +410,13 @@ type ReplicaSet struct {
 	ReplacedVoter uint32 `protobuf:"varint,3,opt,name=replaced_voter,json=replacedVoter,proto3" json:"replaced_voter,omitempty"`
 	// learner_version is the map version that assigned learner.
 	LearnerVersion uint64 `protobuf:"varint,4,opt,name=learner_version,json=learnerVersion,proto3" json:"learner_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// uncopied_voters are two voters of an extent set that were dead at the same time, so its learner has done without their
+	// logs. Each may have the only replicas of extents, and stays here until it has put all its extents on a write quorum.
+	UncopiedVoters []uint32 `protobuf:"varint,5,rep,packed,name=uncopied_voters,json=uncopiedVoters,proto3" json:"uncopied_voters,omitempty"`
+	// uncopied_version is the latest map version that has listed them, or has assigned a learner while they were listed.
+	UncopiedVersion uint64 `protobuf:"varint,6,opt,name=uncopied_version,json=uncopiedVersion,proto3" json:"uncopied_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaSet) Reset() {
@@ -468,6 +473,20 @@ func (x *ReplicaSet) GetReplacedVoter() uint32 {
 func (x *ReplicaSet) GetLearnerVersion() uint64 {
 	if x != nil {
 		return x.LearnerVersion
+	}
+	return 0
+}
+
+func (x *ReplicaSet) GetUncopiedVoters() []uint32 {
+	if x != nil {
+		return x.UncopiedVoters
+	}
+	return nil
+}
+
+func (x *ReplicaSet) GetUncopiedVersion() uint64 {
+	if x != nil {
+		return x.UncopiedVersion
 	}
 	return 0
 }
@@ -1238,8 +1257,12 @@ type ReadyLearner struct {
 	Group          uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	LearnerVersion uint64                 `protobuf:"varint,2,opt,name=learner_version,json=learnerVersion,proto3" json:"learner_version,omitempty"`
 	IsExtentSet    bool                   `protobuf:"varint,3,opt,name=is_extent_set,json=isExtentSet,proto3" json:"is_extent_set,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// uncopied_version, if not 0, replaces learner_version: the node is among ReplicaSet.uncopied_voters, and has put its extents
+	// since that version. has_all_extents means that it had lost none.
+	UncopiedVersion uint64 `protobuf:"varint,4,opt,name=uncopied_version,json=uncopiedVersion,proto3" json:"uncopied_version,omitempty"`
+	HasAllExtents   bool   `protobuf:"varint,5,opt,name=has_all_extents,json=hasAllExtents,proto3" json:"has_all_extents,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadyLearner) Reset() {
@@ -1289,6 +1312,20 @@ func (x *ReadyLearner) GetLearnerVersion() uint64 {
 func (x *ReadyLearner) GetIsExtentSet() bool {
 	if x != nil {
 		return x.IsExtentSet
+	}
+	return false
+}
+
+func (x *ReadyLearner) GetUncopiedVersion() uint64 {
+	if x != nil {
+		return x.UncopiedVersion
+	}
+	return 0
+}
+
+func (x *ReadyLearner) GetHasAllExtents() bool {
+	if x != nil {
+		return x.HasAllExtents
 	}
 	return false
 }
@@ -1424,13 +1461,15 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vwan_address\x18\x06 \x01(\tR\n" +
-	"wanAddress\"\x8e\x01\n" +
+	"wanAddress\"\xe2\x01\n" +
 	"\n" +
 	"ReplicaSet\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\rR\x06voters\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\rR\alearner\x12%\n" +
 	"\x0ereplaced_voter\x18\x03 \x01(\rR\rreplacedVoter\x12'\n" +
-	"\x0flearner_version\x18\x04 \x01(\x04R\x0elearnerVersion\"\xdc\x01\n" +
+	"\x0flearner_version\x18\x04 \x01(\x04R\x0elearnerVersion\x12'\n" +
+	"\x0funcopied_voters\x18\x05 \x03(\rR\x0euncopiedVoters\x12)\n" +
+	"\x10uncopied_version\x18\x06 \x01(\x04R\x0funcopiedVersion\"\xdc\x01\n" +
 	"\x10MembershipChange\x122\n" +
 	"\vadded_nodes\x18\x01 \x03(\v2\x11.roamfs.AddedNodeR\n" +
 	"addedNodes\x12!\n" +
@@ -1503,11 +1542,13 @@ const file_sitemap_proto_rawDesc = "" +
 	"\rrecord_report\x18\x02 \x01(\v2\x12.roamfs.SiteReportH\x00R\frecordReport\x12-\n" +
 	"\x11record_objections\x18\x03 \x01(\aH\x00R\x10recordObjections\x12#\n" +
 	"\rearlier_sites\x18\x04 \x01(\aR\fearlierSitesB\x06\n" +
-	"\x04kind\"q\n" +
+	"\x04kind\"\xc4\x01\n" +
 	"\fReadyLearner\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12'\n" +
 	"\x0flearner_version\x18\x02 \x01(\x04R\x0elearnerVersion\x12\"\n" +
-	"\ris_extent_set\x18\x03 \x01(\bR\visExtentSet\"T\n" +
+	"\ris_extent_set\x18\x03 \x01(\bR\visExtentSet\x12)\n" +
+	"\x10uncopied_version\x18\x04 \x01(\x04R\x0funcopiedVersion\x12&\n" +
+	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\"T\n" +
 	"\bCapacity\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +

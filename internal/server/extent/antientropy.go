@@ -100,12 +100,14 @@ func (service *Service) StoreCatchUps(catchUps *pb.ExtentCatchUps) error {
 // A learner also counts a voter whose log another has copied since the first knew of the learner. The earlier
 // extents of the first are then in the other's log. A later put needs three of the four members, so it has
 // reached this learner or that other voter.
+//
+// The logs of uncopied voters are not needed if another voter has caught up, because those nodes put their extents themselves.
 func (service *Service) copyShard(ctx context.Context, shard uint32) error {
 	set := service.config.Shards.GetReplicas(shard)
 	if !extentrpc.IsMember(set, service.config.Node) {
 		return fmt.Errorf("node %d is no replica in site map version %d", service.config.Node, set.Version)
 	}
-	var failures []error
+	var failures, uncopiedFailures []error
 	isCovered, newestVersion := map[uint32]bool{}, set.Version
 	for _, node := range set.Voters {
 		if node == service.config.Node {
@@ -120,7 +122,9 @@ func (service *Service) copyShard(ctx context.Context, shard uint32) error {
 			copiedVersions = page.CopiedVersions
 			return nil
 		})
-		if err != nil {
+		if err != nil && slices.Contains(set.UncopiedVoters, node) {
+			uncopiedFailures = append(uncopiedFailures, err)
+		} else if err != nil {
 			failures = append(failures, err)
 		} else if isCaughtUp {
 			isCovered[node] = true
@@ -135,6 +139,9 @@ func (service *Service) copyShard(ctx context.Context, shard uint32) error {
 	}
 	if extentrpc.IsMajority(set.Voters, func(node uint32) bool { return isCovered[node] }) {
 		return nil
+	}
+	if len(isCovered) == 0 {
+		failures = append(failures, uncopiedFailures...)
 	}
 	return errors.Join(failures...)
 }

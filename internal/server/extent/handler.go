@@ -238,6 +238,9 @@ func (service *Service) readStoredCopy(extent *pb.Extent, run block.Run) error {
 	if errors.Is(err, extentrpc.ErrNotFound) && !service.isCaughtUpVoter(shard) {
 		return fmt.Errorf("extent %v is absent, but the node has not caught up with shard %d", block.GetID(extent), shard)
 	}
+	if uncopied := service.config.Shards.GetReplicas(shard).UncopiedVoters; errors.Is(err, extentrpc.ErrNotFound) && len(uncopied) > 0 {
+		return fmt.Errorf("extent %v is absent, but the dead nodes %v of shard %d may have it", block.GetID(extent), uncopied, shard)
+	}
 	return err
 }
 

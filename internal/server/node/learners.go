@@ -22,6 +22,14 @@ type catchUp struct {
 	isCopied       atomic.Bool
 }
 
+// replicaPut is the putting of one shard's extents by an uncopied voter, for one pb.ReplicaSet.uncopied_version.
+type replicaPut struct {
+	version uint64
+	cancel  context.CancelFunc
+	// report is nil until it has ended.
+	report atomic.Pointer[pb.ReadyLearner]
+}
+
 // learners supervises the Raft groups and the extent sets that this node is joining. The site map
 // promotes it in a group after the group has, and in an extent set after it has copied the extents.
 // Neither waits for the other. See journal/extent-sets.md.
@@ -34,13 +42,14 @@ type learners struct {
 	stored atomic.Pointer[pb.ExtentCatchUps]
 	// incarnation is that of the disk, or 0 while the peers have not confirmed it.
 	incarnation atomic.Uint64
-	// catchUps is used only by the maintenance goroutine, which also publishes ready.
+	// catchUps and puts are used only by the maintenance goroutine, which also publishes ready.
 	catchUps map[uint32]*catchUp
+	puts     map[uint32]*replicaPut
 	ready    atomic.Pointer[[]*pb.ReadyLearner]
 }
 
 func newLearners(node *Node) *learners {
-	created := &learners{node: node, hadSharedSets: len(node.watcher.GetMap().ExtentSets) == 0, catchUps: map[uint32]*catchUp{}}
+	created := &learners{node: node, hadSharedSets: len(node.watcher.GetMap().ExtentSets) == 0, catchUps: map[uint32]*catchUp{}, puts: map[uint32]*replicaPut{}}
 	created.ready.Store(new([]*pb.ReadyLearner))
 	return created
 }
@@ -84,6 +93,9 @@ func (learners *learners) updateCatchUps(ctx context.Context, siteMap *pb.SiteMa
 		for shard := range learners.catchUps {
 			learners.cancelCatchUp(shard)
 		}
+		for shard := range learners.puts {
+			learners.cancelPut(shard)
+		}
 	}
 	var ready []*pb.ReadyLearner
 	if status.IsVerified {
@@ -95,6 +107,9 @@ func (learners *learners) updateCatchUps(ctx context.Context, siteMap *pb.SiteMa
 		for shard := range uint32(len(siteMap.Shards)) {
 			if version := learners.updateCatchUp(ctx, shard, sitemap.GetExtentSet(siteMap, shard)); version != 0 {
 				ready = append(ready, &pb.ReadyLearner{Group: shard, LearnerVersion: version, IsExtentSet: true})
+			}
+			if report := learners.updatePut(ctx, shard, sitemap.GetExtentSet(siteMap, shard)); report != nil {
+				ready = append(ready, report)
 			}
 		}
 	}
@@ -144,7 +159,8 @@ func (learners *learners) updateCatchUp(ctx context.Context, shard uint32, set *
 		learnerVersion = set.LearnerVersion
 	}
 	isRecorded := slices.Contains(learners.listCopiedShards(), shard)
-	isJoining := learnerVersion != 0 || !isRecorded && slices.Contains(set.Voters, learners.node.number)
+	// The record of an uncopied voter must tell whether it had all extents before the others did without it.
+	isJoining := learnerVersion != 0 || !isRecorded && slices.Contains(set.Voters, learners.node.number) && !slices.Contains(set.UncopiedVoters, learners.node.number)
 	if current := learners.catchUps[shard]; current != nil && (!isJoining || current.learnerVersion != learnerVersion) {
 		learners.cancelCatchUp(shard)
 	}
@@ -166,6 +182,40 @@ func (learners *learners) updateCatchUp(ctx context.Context, shard uint32, set *
 func (learners *learners) cancelCatchUp(shard uint32) {
 	learners.catchUps[shard].cancel()
 	delete(learners.catchUps, shard)
+}
+
+// updatePut returns the report of this node, once it is an uncopied voter of set and has put its extents, and otherwise nil.
+func (learners *learners) updatePut(ctx context.Context, shard uint32, set *pb.ReplicaSet) *pb.ReadyLearner {
+	isUncopied := slices.Contains(set.UncopiedVoters, learners.node.number)
+	if current := learners.puts[shard]; current != nil && (!isUncopied || current.version != set.UncopiedVersion) {
+		learners.cancelPut(shard)
+	}
+	if !isUncopied {
+		return nil
+	}
+	if learners.puts[shard] == nil {
+		ctx, cancel := context.WithCancel(ctx)
+		started, isRecorded := &replicaPut{version: set.UncopiedVersion, cancel: cancel}, slices.Contains(learners.listCopiedShards(), shard)
+		learners.puts[shard] = started
+		learners.node.services.Go(func() {
+			for isEnded := false; !isEnded; isEnded = clock.SleepFor(ctx, catchUpRetryInterval) != nil {
+				hasDamage, err := learners.node.extents.PutReplicas(ctx, shard)
+				if err == nil {
+					started.report.Store(&pb.ReadyLearner{Group: shard, IsExtentSet: true, UncopiedVersion: started.version, HasAllExtents: isRecorded && !hasDamage})
+					return
+				}
+				if ctx.Err() == nil {
+					learners.node.logger.Warn("cannot put the extents that only this node may have", "shard", shard, "error", err)
+				}
+			}
+		})
+	}
+	return learners.puts[shard].report.Load()
+}
+
+func (learners *learners) cancelPut(shard uint32) {
+	learners.puts[shard].cancel()
+	delete(learners.puts, shard)
 }
 
 // copyExtents retries until this node has every extent of shard, and returns false if ctx ends first.

@@ -70,10 +70,15 @@ func (node *Node) inspectLocally(ctx context.Context, inspect *pb.FsckInspect) (
 func (node *Node) inspectAtVoters(ctx context.Context, inspect *pb.FsckInspect) *pb.AdminResponse {
 	siteMap, response := node.watcher.GetMap(), &pb.AdminResponse{}
 	requests, totals := map[uint32]*pb.FsckInspect{}, map[uint32][]*pb.FsckReplicaCounts{}
+	var uncopiedTotals []*pb.FsckReplicaCounts
 	for _, claim := range inspect.GetClaims() {
 		total := &pb.FsckReplicaCounts{}
 		response.ReplicaCounts = append(response.ReplicaCounts, total)
-		for _, voter := range sitemap.GetExtentSet(siteMap, extentrpc.GetShard(claim.Extent, uint32(len(siteMap.Shards)))).Voters {
+		set := sitemap.GetExtentSet(siteMap, extentrpc.GetShard(claim.Extent, uint32(len(siteMap.Shards))))
+		if len(set.UncopiedVoters) > 0 {
+			uncopiedTotals = append(uncopiedTotals, total)
+		}
+		for _, voter := range set.Voters {
 			if requests[voter] == nil {
 				requests[voter] = &pb.FsckInspect{Verify: inspect.Verify}
 			}
@@ -102,5 +107,10 @@ func (node *Node) inspectAtVoters(ctx context.Context, inspect *pb.FsckInspect) 
 		})
 	}
 	group.Wait()
+	for _, total := range uncopiedTotals {
+		if total.Durable == 0 {
+			total.Unknown++ // An uncopied voter may have it.
+		}
+	}
 	return response
 }

@@ -34,7 +34,7 @@ func NeedsNode(site *pb.AdminResponse, node uint32) bool {
 		// A lagging voter counts, because it cannot confirm its replicas against a damaged index.
 		set := sitemap.GetExtentSet(site.Map, shard)
 		completeCount := countOthers(func(other *pb.NodeStatus) bool { return slices.Contains(other.CompleteExtentSets, shard) })
-		if isAffected(set) && 2*completeCount <= len(set.Voters) {
+		if isAffected(set) && 2*completeCount <= len(set.Voters) || slices.Contains(set.UncopiedVoters, node) {
 			return true
 		}
 	}

@@ -64,6 +64,8 @@ type NodeStatus struct {
 	Degradation *Degradation `json:"degraded,omitempty"`
 	// Membership is "active", "draining", or "dead" once the node's replicas are being replaced.
 	Membership string `json:"membership"`
+	// HasUncopiedData means that the node was replaced while it may have had the only replicas of some file data.
+	HasUncopiedData bool `json:"uncopied_data,omitempty"`
 	// ReplicaCount counts the groups whose state or extents the site map assigns to the node, or that still include it.
 	ReplicaCount   int    `json:"replicas"`
 	LeaderCount    int    `json:"leaders"`
@@ -192,7 +194,7 @@ func (status *SiteStatus) summarizeShards(leaders map[uint32]*pb.LeaderStatus, n
 		if isLackingVoter {
 			status.ShardsLackingVoters = append(status.ShardsLackingVoters, shard)
 		}
-		if isLackingVoter || completeCount < len(sitemap.ListTargetVoters(extentSet)) {
+		if isLackingVoter || completeCount < len(sitemap.ListTargetVoters(extentSet)) || len(extentSet.UncopiedVoters) > 0 {
 			status.UnderReplicatedShards = append(status.UnderReplicatedShards, shard)
 		}
 		if extentSet.Learner != 0 || incompleteCount > 0 {
@@ -268,6 +270,7 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, site *pb.AdminResponse,
 	case node.Degradation != nil:
 		status.State = "degraded"
 	}
+	status.HasUncopiedData = slices.ContainsFunc(siteMap.ExtentSets, func(set *pb.ReplicaSet) bool { return slices.Contains(set.UncopiedVoters, node.Node) })
 	for _, group := range sitemap.ListGroups(siteMap) {
 		if sitemap.StoresGroup(siteMap, group, node.Node) || includesNode(leaders[group], node.Node, site.Nodes) {
 			status.ReplicaCount++

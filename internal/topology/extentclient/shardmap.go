@@ -28,7 +28,7 @@ type watchedShardMap struct {
 func (shards watchedShardMap) GetReplicas(shard uint32) *pb.ExtentReplicaSet {
 	siteMap := shards.watcher.GetMap()
 	stored := sitemap.GetExtentSet(siteMap, shard)
-	set := &pb.ExtentReplicaSet{Version: siteMap.Version, Voters: stored.GetVoters()}
+	set := &pb.ExtentReplicaSet{Version: siteMap.Version, Voters: stored.GetVoters(), UncopiedVoters: stored.GetUncopiedVoters()}
 	if learner := stored.GetLearner(); learner != 0 {
 		set.Learners, set.LearnerVersion = []uint32{learner}, stored.LearnerVersion
 	}

@@ -44,6 +44,9 @@ func Plan(current *pb.SiteMap, reports map[uint32]NodeReport, replacementTimeout
 	groups.planSets()
 	groups.balanceLeaders()
 	extents := &planner{next: next, reports: reports, shardSets: next.ExtentSets, isForExtents: true}
+	for shard, set := range next.ExtentSets {
+		extents.updateUncopiedVoters(uint32(shard), set, replacementTimeout)
+	}
 	extents.planSets()
 
 	next.Version = current.Version
@@ -91,6 +94,29 @@ func (plan *planner) planSets() {
 		plan.repairSet(set)
 	}
 	plan.balanceReplicas()
+}
+
+// updateUncopiedVoters lets the learner of the extent set do without two dead voters, which would block its puts for good.
+// One of them that returns with all its extents stands for both, because it and the third voter were a majority.
+func (plan *planner) updateUncopiedVoters(shard uint32, set *pb.ReplicaSet, replacementTimeout time.Duration) {
+	if len(set.UncopiedVoters) == 0 {
+		deadVoters := slices.DeleteFunc(slices.Clone(set.Voters), func(voter uint32) bool { return plan.reports[voter].SilentFor < replacementTimeout })
+		if set.Learner != 0 && len(set.Voters) == ReplicaCount && len(deadVoters) == 2 {
+			set.UncopiedVoters, set.UncopiedVersion = deadVoters, plan.next.Version
+		}
+		return
+	}
+	hasAllExtents := false
+	set.UncopiedVoters = slices.DeleteFunc(set.UncopiedVoters, func(voter uint32) bool {
+		return slices.ContainsFunc(plan.reports[voter].ReadyLearners, func(ready *pb.ReadyLearner) bool {
+			isCurrent := ready.Group == shard && ready.UncopiedVersion == set.UncopiedVersion
+			hasAllExtents = hasAllExtents || isCurrent && ready.HasAllExtents
+			return isCurrent
+		})
+	})
+	if hasAllExtents || len(set.UncopiedVoters) == 0 {
+		set.UncopiedVoters, set.UncopiedVersion = nil, 0
+	}
 }
 
 // finishLearner promotes the learner of set if it is ready, and cancels it if its node is inactive, blocks puts,
@@ -195,6 +221,9 @@ func (plan *planner) isFull(node uint32) bool { return plan.reports[node].IsFull
 
 func (plan *planner) assignLearner(set *pb.ReplicaSet, learner, replacedVoter uint32) {
 	set.Learner, set.ReplacedVoter, set.LearnerVersion = learner, replacedVoter, plan.next.Version
+	if len(set.UncopiedVoters) > 0 {
+		set.UncopiedVersion = plan.next.Version // Until they know of this learner, they may take puts that it omits.
+	}
 	plan.countLearner(set)
 }
 

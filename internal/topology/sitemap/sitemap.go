@@ -8,7 +8,7 @@
 //   - A pb.SiteMap is immutable once it is shared. A change makes a copy with the next version.
 //   - A shard has two independent replica sets: its Raft group, and its extent set.
 //   - A replica set changes by one node at a time, and a voter is replaced only by a learner that
-//     has reported that it holds the group's state, or every extent of the shard.
+//     has reported that it holds the group's state, or every extent of the shard that not just its uncopied voters have.
 //   - Leader hints are not part of the map and never decide safety.
 package sitemap
 
@@ -153,9 +153,9 @@ func StoresGroup(siteMap *pb.SiteMap, group, node uint32) bool {
 	return HasReplica(GetReplicaSet(siteMap, group), node) || group != MapGroup && HasReplica(GetExtentSet(siteMap, group), node)
 }
 
-// HasReplica reports whether node is a voter or the learner of set.
+// HasReplica reports whether node is a voter, an uncopied voter or the learner of set.
 func HasReplica(set *pb.ReplicaSet, node uint32) bool {
-	return set.Learner == node || slices.Contains(set.Voters, node)
+	return set.Learner == node || slices.Contains(set.Voters, node) || slices.Contains(set.UncopiedVoters, node)
 }
 
 // ListTargetVoters returns the voters that set has once its learner is promoted. The first is the
