@@ -12,8 +12,17 @@ another one leads. It exits as soon as no group is rebuilding a replica with onl
 Wrong guess: that Pebble reports all corruption to its listener. It does not for a value block of a blob file, so `ScanRows` records that itself.
 Pebble has no public check of a blob file, so `diskio` decodes its index block. `TestScrubFindsDamage` guards that against an upgrade.
 
-**Remains.** A damaged row that a request or a log entry needs still ends the process at once. A restart lets the node vote again.
+**Second fix.** A damaged row that a request or a log entry needed still ended the process at once, and again after each restart. With another node down or
+being rebuilt, the shard had no leader. The goroutine that reads such a row now blocks for good, as it does when a flush fails. The node is degraded, keeps its
+log and its votes, and `status` does not count it as healthy. Damage in the extent index, and a blob file that cannot be opened, take the same path.
 
-**Cost.** Up to 16 MiB/s of reads per database during a pass.
+The first rule for the exit, "no local group has two voters and a learner", was wrong in three ways. A blocked replica applies no change of members, so its view is stale.
+A third voter may be down without any change. And an emptied node needs this node's extents for longer than its vote. The node now asks the site's status each
+second, and exits once every group and extent set has a sound majority without it.
 
-**Tests.** `TestScrubFindsDamage`, `TestScanRowsReturnsDamage`, `TestScrubFindsDamagedIndex`, and the script `storage/latent_state_damage_stops_site`.
+Damage that the start itself meets still stops the node: without its replica states it cannot vote.
+
+**Cost.** Up to 16 MiB/s of reads per database during a pass. A damaged node runs, with a blocked shard, for as long as the site needs it.
+
+**Tests.** `TestScrubFindsDamage`, `TestScanRowsReturnsDamage`, `TestScrubFindsDamagedIndex`, `TestNodeWithDamagedRowVotesWhileTheSiteNeedsIt` (`EHOSTUNREACH` before the second fix), and the
+script `storage/latent_state_damage_stops_site`.

@@ -11,10 +11,12 @@
 | A destroyed site's copy in green | | A copy at a site that does not serve is red. |
 | Rows of a deleted directory, "201 to 200 of 200", an empty link | | A refused survey removes its rows; the other two are special cases. |
 | `status --traffic` without a site that the cluster file lacks | It never fetched a site map | It does, as `status` does. |
+| At a cut-off site, a sealed tree with a finished copy there as unreachable with `≥ 0 B`; `where` was refused | Both asked only the owner | After a refusal they read the root from its pin, and ask the site's shards whether the copy is complete. |
 
-**Remains.** At a site that is cut off, a sealed tree with a finished copy there still counts as unreachable with `≥ 0 B`, and `where` is refused, because
-both ask the owner. The row "All of this directory" counts each subtree a second time, which costs work but changes no figure.
+The pin alone does not do, because it is not renewed when a copy completes. For the same reason it may not know of other sites' copies, which the page and `where` then say.
+
+The row "All of this directory" counts each subtree a second time. That costs work but changes no figure.
 
 **Cost.** Surveys of large directories may run for more than a fifth of the time. `status --traffic` takes one more round trip.
 
-**Tests.** `TestDashboardShowsOnlyWhatIsCurrent`, and the script `known/traffic_omits_site`.
+**Tests.** `TestDashboardShowsOnlyWhatIsCurrent` and `TestDashboardShowsSealsAndCopies`, which have a case in Chromium for each row but that of `status --traffic`, and the script `known/traffic_omits_site`.

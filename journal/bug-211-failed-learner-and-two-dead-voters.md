@@ -11,11 +11,20 @@ and a later put has reached that voter or the learner. Nothing has to be declare
 
 Rejected: promoting the learner after a timeout. An extent that only the two silent nodes have would then read as absent, also after their return.
 
-**Remains.** If the second node dies before the first has a learner, or within about 2 s after that, no such proof exists. Nor does it after a restart of the
-survivor. Saves to that set then fail until one of the two returns, with its disk or an empty one. Saves also fail from the second death to the end of the copy, and
-for the 5 s before a learner is cancelled.
+**Second fix.** If both nodes died before a learner had that proof, none could exist: a put may have reached just those two. Saves then failed until one returned. The planner now lists two voters that have been silent for
+`replacement_timeout` as *uncopied voters*, and learners do without their logs. That is the rejected promotion, without its harm:
 
-**Cost.** A cancelled learner keeps its extents and cursors for its next assignment, unless its sweep has dropped them.
+- While the list is not empty, no voter of the set answers "not found". A read of a missing extent is refused, `fsck` does not call it corrupt, the shard is under-replicated, and the nodes cannot be removed.
+- A listed node that returns puts each of its extents on a write quorum of the current set, and is then taken off the list. If it had lost none, so is the other, because it and the survivor were a majority.
+- A listed node does not catch up. An emptied one would otherwise look complete, and stand for the other.
+- Each new learner makes it start again, because a put that it took before it knew of that learner may have omitted it.
 
-**Tests.** `TestLearnerThatBlocksPutsIsCancelled`, `TestLearnerCatchesUpFromOneVoterThatHasCopiedAnother`, and the scripts
+Starting both with empty disks still declares the loss. Also considered: letting a put count on the survivor and the learner alone. That learner could never be cancelled, and the set would never get a third replica.
+
+Saves to the set still fail from the second death until the first learner has copied the survivor, and for the 5 s before a learner is cancelled. The brief covers the crash of one machine.
+
+**Cost.** A cancelled learner keeps its extents and cursors for its next assignment, unless its sweep has dropped them. A returning listed node touches each of its extents of that shard, and keeps their IDs in memory.
+The site map has two more fields per extent set.
+
+**Tests.** `TestLearnerThatBlocksPutsIsCancelled`, `TestLearnerCatchesUpFromOneVoterThatHasCopiedAnother`, `TestOneUncopiedVoterWithAllExtentsStandsForBoth`, `TestSavesResumeAfterTwoNodesOfAnExtentSetHaveDied`, and the scripts
 `storage/learner_failure_blocks_saves` and `known/two_dead_extent_nodes_block_saves`.
