@@ -52,7 +52,8 @@ func TestRootIsUnprivilegedUnderRootSquash(t *testing.T) {
 	} {
 		expectOutput(t, squashed.newShellCommand(0, nil, script), true, expected)
 	}
-	// The kernel has cached private/f for member, so root's open comes without a lookup.
+	// The kernel would let root through a name that it has cached for member.
+	expectOutput(t, squashed.newShellCommand(0, nil, "setpriv --reuid 2001 ls -l private private/f; stat private/f"), false, "stat: cannot stat")
 	for _, script := range []string{
 		"cat private/f", "ls private", "cat key", "echo >>public/f", "touch public/f", "touch public/new", "rm public/f", "mv public/f open/",
 		"mv public/f public/g", "$0 where private/f", `$0 move public --to "$SITE"`, `$0 hold public --at "$SITE"`, "$0 prefetch key",

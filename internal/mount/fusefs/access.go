@@ -39,6 +39,17 @@ func (fs *fileSystem) checkRequestAccess(request request) error {
 	return request.checkAccess(&attributes, access)
 }
 
+// mayCacheNames reports whether names in the directory of request may get a timeout. The kernel lets root walk through
+// a cached name without a request, so under root squash they get one only if all users may search the directory.
+func (fs *fileSystem) mayCacheNames(request request) bool {
+	if !request.hasRootSquash {
+		return true
+	}
+	const searchBits = 0o111
+	attributes, err := fs.backend.GetPermissions(uninterruptible, request.id)
+	return err == nil && attributes.Mode&searchBits == searchBits
+}
+
 // checkAccess returns EACCES unless the thread of the request has access to the inode with attributes.
 func (request request) checkAccess(attributes *volume.Attributes, access permission.Access) error {
 	check := func(caller *pb.Credentials) error {

@@ -21,7 +21,7 @@ func (daemon *Daemon) WaitForCloses(name string, _ *bool) error {
 func TestWaitForClosesCoversAWithheldRelease(t *testing.T) {
 	t.Parallel()
 	// The kernel has at most 256 asynchronous requests in flight.
-	for name, otherCount := range map[string]int{"read-ahead of the handle": 0, "backlog of other files": 300} {
+	for name, otherCount := range map[string]int{"read-ahead of the handle": 0, "backlog of other files": 256} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			mount := startMount(t)

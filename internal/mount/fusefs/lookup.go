@@ -23,7 +23,9 @@ func (fs *fileSystem) lookUpName(request request) error {
 	kernelName := request.getKernelName(name.Name)
 	lookup := fs.cache.BeginLookup(kernelName, request.Pid)
 	var entry volume.Entry
+	var mayCache bool
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
+		mayCache = fs.mayCacheNames(request)
 		if entry, err = fs.backend.LookUpForWalk(request.getReadContext(), name.Directory, name.Name); err != nil || entry.Attributes.ID == 0 {
 			return entry.Attributes, err
 		}
@@ -52,6 +54,9 @@ func (fs *fileSystem) lookUpName(request request) error {
 		}
 	}
 	timeout := grant.AddLookup(kernelName, entry.Attributes.ID, entry.Expiry, request.getThread())
+	if !mayCache {
+		timeout = 0
+	}
 	if output.SetEntryTimeout(timeout); entry.Attributes.ID == 0 {
 		fs.lookahead.RecordMissingName(request.Pid, request.NodeId, name.Name, timeout > 0)
 	}
