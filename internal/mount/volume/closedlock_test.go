@@ -29,3 +29,24 @@ func TestClosedDescriptorOfTheSameMountCausesNoConflict(t *testing.T) {
 	requireErrno(t, release.handle.SetLock(t.Context(), newByteLock(1, 0, pb.LockType_LOCK_TYPE_EXCLUSIVE), false), 0)
 	requireErrno(t, other.SetLock(t.Context(), newByteLock(2, 0, pb.LockType_LOCK_TYPE_EXCLUSIVE), false), 0)
 }
+
+func TestClosedDescriptorOfAnUnreachableMountCausesNoConflict(t *testing.T) {
+	const exclusive = pb.LockType_LOCK_TYPE_EXCLUSIVE
+	cluster, near, far := startTwoSites(t)
+	other := near.createFile(fragment.RootID, "lock", nil)
+	requireErrno(t, other.Sync(t.Context()), 0)
+	holder := far.openFile(other.GetFile(), syscall.O_RDWR)
+	requireErrno(t, holder.SetLock(t.Context(), newByteLock(1, 0, exclusive), false), 0)
+	requireErrno(t, other.SetLock(t.Context(), newByteLock(2, 0, exclusive), false), syscall.EAGAIN)
+	cluster.SetSiteDown(2, true)
+	var closes sync.WaitGroup
+	closes.Go(func() { _ = holder.Release(context.Background()) })
+	err := other.SetLock(t.Context(), newByteLock(2, 0, exclusive), false)
+	cluster.SetSiteDown(2, false)
+	closes.Wait()
+	requireErrno(t, err, 0)
+	cluster.WaitUntil("the link has healed", func() bool {
+		_, err := far.inspectFragment(t.Context(), other.GetFile())
+		return err == nil
+	})
+}

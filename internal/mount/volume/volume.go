@@ -135,9 +135,9 @@ func (handler sessionHandler) RequestRelease(id, fence uint64) (refusalCount uin
 }
 
 func (handler sessionHandler) WaitForCloses(file uint64) {
-	if wait := handler.volume.config.WaitForCloses; wait != nil {
-		wait(file)
-	}
+	state := handler.volume.states.retainState(file)
+	defer handler.volume.states.releaseState(state)
+	_ = handler.volume.releaseClosedLocks(state) // After a refusal, the request that waits for this has ended too.
 }
 
 func (handler sessionHandler) RunMaintenance() {

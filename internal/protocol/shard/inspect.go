@@ -23,11 +23,9 @@ func newInspector(term *termContext, resolver *intentResolver, locks *lockQueue,
 }
 
 func (inspector *inspector) serveInspect(request *pb.Message) *pb.Reply {
-	tested := request.GetInspect().GetTestedLock()
-	if tested.GetType() != pb.LockType_LOCK_TYPE_UNLOCK {
-		inspector.locks.watchLockHolders(request.Fragment, tested, tested.Mount)
+	if failure := inspector.locks.waitForClosedLocks(request.Fragment, request.GetInspect().GetTestedLock()); failure != nil {
+		return failure
 	}
-	inspector.locks.waitForClosedLocks(request.Fragment, tested, tested.GetMount())
 	if failure := inspector.resolver.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}

@@ -65,9 +65,6 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 	if rename := mutation.GetRename(); rename != nil {
 		defer server.targetNameLocks.Lock(server.scheduler, linkKey{request.Fragment, string(rename.Target.GetName())})()
 	}
-	if !mutation.GetUpdate().GetIsBlocking() {
-		server.locks.waitForClosedLocks(request.Fragment, mutation.GetUpdate().GetSetLock(), mutation.Mount)
-	}
 	server.writers.pauses.waitForPause(request.Fragment, mutation)
 	if failure := server.resolver.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
