@@ -59,6 +59,9 @@ type Config struct {
 	DirtyBytes int
 }
 
+// Larger limits count as these, because New allocates tables in proportion to them.
+const maxMetadataCacheBytes, maxBlockCacheBytes = 256 << 30, 16 << 40
+
 // Volume is one mount's view of the file system. It is safe for concurrent use.
 type Volume struct {
 	config     Config
@@ -101,8 +104,8 @@ type Volume struct {
 
 // New returns a Volume with a new mount ID. It sends nothing until its first use.
 func New(config Config) *Volume {
-	config.MetadataCacheBytes = cmp.Or(config.MetadataCacheBytes, DefaultMetadataCacheBytes)
-	config.BlockCacheBytes = cmp.Or(config.BlockCacheBytes, DefaultBlockCacheBytes)
+	config.MetadataCacheBytes = min(cmp.Or(config.MetadataCacheBytes, DefaultMetadataCacheBytes), maxMetadataCacheBytes)
+	config.BlockCacheBytes = min(cmp.Or(config.BlockCacheBytes, DefaultBlockCacheBytes), maxBlockCacheBytes)
 	config.DirtyBytes = cmp.Or(config.DirtyBytes, DefaultDirtyBytes)
 	if config.Invalidator == nil {
 		config.Invalidator = nullInvalidator{}
