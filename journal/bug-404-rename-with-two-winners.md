@@ -6,20 +6,33 @@ both got 0. One of two exchanges had no effect.
 **Cause.** The loser's kernel resolved the source before the winner's commit and the target after it. Both were one inode, so `vfs_rename` took them
 for hard links and sent no request. `Volume.Rename` had the same flaw on a retry.
 
-**Fix.** A LOOKUP does not give a thread an inode that it may hold under another name, unless the inode has both links at once. A thread
-may hold the name that it looked up last, and any name whose timeout had not ended when the kernel sent the request. A pause of the mount moves that time back.
+**Fix** (`kernelcache/lookup.go`, `fusefs/placeholder.go`). A rename holds the exclusive lock of the target's directory during both lookups. So any other
+request that the kernel sends under that lock proves that no rename into the directory is between them.
 
-- The first time, the reply is `ESTALE`, and the kernel repeats the call. An error for an existing dentry only makes it look the name up again, so that case takes two.
-- The kernel repeats a call only once, and `beginMutation` often uses that up. In a repetition the mount knows both names. It answers the target
-  with what the source names by now, without a timeout. The kernel then fails with `ENOENT` or `EEXIST`, or sends its RENAME.
+1. The mount records when it learns that a name of an inode is gone. Until it has a later proof for a directory, a LOOKUP there that finds the inode is suspect.
+2. If `/proc` shows another system call than a rename, the reply is the real inode.
+3. Otherwise the mount looks a random name up in that directory itself. The arrival of that request is the proof. `stat` and `open` hold the lock shared at most, so they pass this way.
+4. If that thread blocks, the reply is a *placeholder*: a new node ID with the file's attributes. A rename or removal goes on with it, since its request has only names.
+   Any other request on it gets `ESTALE`, and is itself the proof for the kernel's repetition of the call.
 
-**Rejected.** `ESTALE` for every inode that the kernel has under a vanished name: an `open` below a renamed directory of a renamed file would get it twice. A second node ID
-would give the file a second page cache. Holding back the recall until the lookup ends can deadlock with a transaction's intent.
-`/proc/TID/syscall` does not say whether a lookup is that of the source or of the target, so it only exempts the calls that are no rename.
+No time enters the decision. The wait for the probe only chooses between two replies that are both safe.
 
-**What failed first.** Loops of exchanges at two mounts kept the right parity, but about one call in 200 returned `ESTALE`. The first `ESTALE` can fall on the lookup of the source, which
-reverses the pair. And the mount's record of dentries missed that the kernel moves a directory's dentry, so `access` got two.
+**What failed first.** The first fix answered `ESTALE`, tracked each thread's repetitions, and substituted the source's inode in the second attempt. It caused bugs
+[416 and 417](bug-416-regressions-of-404-and-410.md), because the kernel repeats a call only once and other errors use that up. It took a name for held during its timeout, or for 250 ms
+if the mount could not see the thread, as in a container. There it gave up exchanges and renames onto an existing name: 8 of 300 racing exchanges had no effect (one run; now 0 of 300, one run).
 
-**What remains.** Threads that the mount cannot identify, as when it runs in a container, count as holding each name that any of them has looked up in the last 250 ms. A rename that stalls for longer between its two lookups is missed there, and so is one onto an existing name (bug 417).
+**Rejected.**
 
-**Cost.** One map update per lookup. Not measured. **Test:** `TestRenameIsNotTakenForOneOfHardLinks`.
+| Option | Why not |
+|---|---|
+| `ESTALE` after a failed probe | A rename whose source and target were both renamed elsewhere would get it twice, without any race. |
+| A placeholder without the probe | An `open` of a file that is replaced constantly gets it twice, and `O_PATH` gets a dead descriptor. |
+| A notification as the probe | It needs the lock exclusively, so it waits for each ordinary lookup. |
+| A working second node ID | The file would have a second page cache. |
+| Holding back the recall until the lookup ends | It can deadlock with a transaction's intent, and a lookup may have no lease. |
+
+**Errors that it can give.** A probe also blocks behind another thread that waits for the lock. If that happens in both attempts of an untraceable call, each time for a file that has just been renamed, the call gives `ESTALE`.
+
+**Cost.** For an untraceable caller, or for a directory, one thread and one path walk after each series of remote renames in a directory. Not measured. The per-thread retry records and the pause detection are gone.
+
+**Tests:** `TestRenameIsNotTakenForOneOfHardLinks`, `TestStalledRenameOfAnUnknownThreadHasItsEffect`, `TestUnknownThreadUsesFilesThatAnotherMountRenamed`; `guards/container_exchange_has_no_effect`.

@@ -13,9 +13,17 @@ at once. The old dentry never moved.
 - The kernel checks search permission before it follows `..`. If that GETATTR shows another name than the kernel's, it waits while the mount looks up the current path.
 - `getcwd` sends no request. After a recall of a directory, the mount reads the working directories from `/proc`, and polls them and their ancestors like open files.
 
-**What remains.** The temporary lookup needs the new parent's lock. If the application holds it exclusively, as in a rename of that name, the attempt ends after 1 s and the directory
-gets a second node ID as before. `getcwd` is late by up to one poll, and can show the temporary name for an instant.
+- The temporary lookup needs the new parent's lock. If the application holds it, as in a rename of that name, the application gets a [placeholder](bug-404-rename-with-two-winners.md), and the
+  dentry moves afterwards. At first the attempt ended after 1 s, and the directory got a second node ID.
+
+**What remains (open).** `getcwd` is late by up to one poll, and can show the temporary name for an instant. A directory also still gets a second node ID if the lock is busy and only processes that
+the mount cannot see are in it, or if a slow rename holds the kernel's rename mutex for 1 s.
+
+**Why `getcwd` has no exact fix.** The system call (`fs/d_path.c`) walks the dentries under RCU and calls no file system, and no timeout applies. It has two results: the dentries' path, or `ENOENT` once the dentry is unhashed.
+The mount can move the dentry only after the rename has committed, when a third mount can already see the new name. Before the commit it can only unhash it, and would have to do so at each recall of
+an ancestor and each end of a lease. That makes `getcwd` fail for a directory that has not moved, and detaches the mount points below it. The script shows the old path on Linux 7.3.
+A rename could wait after its commit for all mounts that have the directory in use, which would hide the lag from the renaming process. That needs a lasting registration of every working directory, and was not built.
 
 **Cost.** One thread and one path walk for each moved directory that the kernel knows, and up to one scan of `/proc` a second. Not measured.
 
-**Test:** `TestDirectoryInUseFollowsARemoteMove`.
+**Tests:** `TestDirectoryInUseFollowsARemoteMove`, `TestDirectoryInUseFollowsAMoveWhoseNameIsFirstUsedUnderTheLock`. `guards/getcwd_lags_remote_move` is an expected failure.

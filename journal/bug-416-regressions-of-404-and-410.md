@@ -9,5 +9,6 @@
 | 418 | `mv` and `rmdir` took 1 s per directory that another mount had moved. | The relocation waited for a lock that the caller held. | Outside `open`, `stat` and `chdir`, only a directory that is in use is relocated. |
 | 410 | A directory with two node IDs followed no later move. | Relocation required a single node. | It follows the newest. |
 
-**Tests:** `TestUnusedMovedDirectoriesDelayNoRenameAndFollowTheNextMove` for 418 and 410. Bugs 416 and 417 have only their scripts, `rename_race_returns_estale.py` and
-`container_mount_misses_replaced_file.py` in `test/bugs/guards`.
+The [second fix of 404](bug-404-rename-with-two-winners.md) has replaced the mechanism behind 416 and 417.
+
+**Tests:** `TestRenamesOfOneMountGiveNoStaleError` for 416, which failed 3 of 3 runs on the first fix of 404, and `TestUnknownThreadsFindAFileThatIsBeingReplaced` for 417. Both are races. `TestUnusedMovedDirectoriesDelayNoRenameAndFollowTheNextMove` covers 418 and 410.

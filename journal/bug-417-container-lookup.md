@@ -4,8 +4,8 @@
 
 **Cause.** The fix of 404 kept one record of repetitions per thread, and all such callers are thread 0.
 
-**Fix.** Thread 0 gets `ESTALE` only once per name, and only without a dentry.
+**Fix.** At first, thread 0 got `ESTALE` only once per name. The mount now [proves that the call is no rename](bug-404-rename-with-two-winners.md).
 
-**Test.** `guards/container_mount_misses_replaced_file`.
+**Tests.** `TestUnknownThreadsFindAFileThatIsBeingReplaced`; `guards/container_mount_misses_replaced_file`.
 
 [Bug 416](bug-416-regressions-of-404-and-410.md) has the shared design, the rejected options and the cost.
