@@ -103,16 +103,30 @@ func (c *checker) canReportLossAfterClose(operation *history.Operation) bool {
 	hasUnsavedWrites := map[history.ID]bool{}
 	for _, other := range c.Operations {
 		switch {
-		case other.Path != operation.Path || other.Mount != operation.Mount || other.IsPending() || operation.Precedes(other):
+		case other.Mount != operation.Mount || other.IsPending() || operation.Precedes(other):
+		case len(hasUnsavedWrites) > 0 && c.mayHaveRefusedClose(other, operation):
+			lastRefusalNs = max(lastRefusalNs, other.ReturnNs)
+		case other.Path != operation.Path:
 		case c.isRevocable(other):
 			hasUnsavedWrites[other.Handle] = true
-		case other.Kind == history.KindClose && isRefusal(other) && hasUnsavedWrites[other.Handle]:
-			lastRefusalNs = max(lastRefusalNs, other.ReturnNs)
+		case other.Kind == history.KindClose:
+			if isRefusal(other) && hasUnsavedWrites[other.Handle] {
+				lastRefusalNs = max(lastRefusalNs, other.ReturnNs)
+			}
+			delete(hasUnsavedWrites, other.Handle)
 		case other.Kind == history.KindSync && !isRefusal(other) && other.ReturnNs < c.getOpenTime(operation):
 			lastAnswerNs = max(lastAnswerNs, other.CallNs)
 		}
 	}
 	return lastRefusalNs > lastAnswerNs
+}
+
+// mayHaveRefusedClose reports whether command started a program while a fault could separate sync from its owner.
+// The program's exec closes its copies of the open descriptors, and nothing records the results.
+func (c *checker) mayHaveRefusedClose(command, sync *history.Operation) bool {
+	return (command.Kind == history.KindMove || command.Kind.IsCommand()) && slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
+		return canSeparateFromOwner(fault, sync) && isDuringFault(fault, command.CallNs, command.ReturnNs)
+	})
 }
 
 // checkRejectedWrites checks that each rejected write overlaps a mutation by another mount, and returns
