@@ -13,8 +13,9 @@
 
 #include <sys/ioctl.h>
 
-/* internal/mount/fusefs/lockoptions.go has the same numbers. */
+/* ioctl.go and lockoptions.go in internal/mount/fusefs have the same numbers. */
 #define ROAMFS_SET_LOCK_OPTIONS _IO('R', 0xf1)
+#define ROAMFS_REQUIRE_CHILD _IO('R', 0xf2)
 #define LOCK_OPTION_MANDATORY 1UL
 #define LOCK_OPTION_EXCLUSIVE 2UL
 
@@ -206,12 +207,26 @@ static int roamfs_stat(vfs_handle_struct *handle, struct smb_filename *name)
 	return result;
 }
 
+/* update_write_time corrects smbd's record of an open file, from which it answers queries after its fstat. */
+static void update_write_time(files_struct *fsp, struct timespec write_time)
+{
+	struct timespec recorded;
+
+	get_file_infos(fsp->file_id, 0, NULL, &recorded);
+	if (!is_omit_timespec(&recorded) && full_timespec_to_nt_time(&recorded) != full_timespec_to_nt_time(&write_time)) {
+		set_write_time(fsp->file_id, write_time);
+	}
+}
+
 static int roamfs_fstat(vfs_handle_struct *handle, files_struct *fsp, SMB_STRUCT_STAT *attributes)
 {
 	int result = SMB_VFS_NEXT_FSTAT(handle, fsp, attributes);
 
 	if (result == 0) {
 		keep_valid(attributes);
+		if (fsp->fsp_flags.is_fsa && !fsp->fsp_flags.closing) {
+			update_write_time(fsp, attributes->st_ex_mtime);
+		}
 		return 0;
 	}
 	check_listing(true);
@@ -251,12 +266,79 @@ static ssize_t roamfs_fgetxattr(vfs_handle_struct *handle, files_struct *fsp, co
 	return result;
 }
 
+/* end_requirement takes the result of require_child, and keeps errno. */
+static void end_requirement(int descriptor)
+{
+	int error = errno;
+
+	ioctl(descriptor, ROAMFS_REQUIRE_CHILD, 0UL); /* The mount learns of the close only later. */
+	close(descriptor);
+	errno = error;
+}
+
+/*
+ * require_child has the rename or removal of name fail unless it still names the file that smbd has open.
+ * It returns a descriptor for end_requirement, or -1.
+ */
+static int require_child(files_struct *directory, const struct smb_filename *name)
+{
+	int descriptor = openat(fsp_get_pathref_fd(directory), ".", O_RDONLY | O_DIRECTORY), error = errno;
+
+	if (descriptor < 0 && error == EACCES) { /* A user may change a directory without the right to list it. */
+		become_root();
+		descriptor = openat(fsp_get_pathref_fd(directory), ".", O_RDONLY | O_DIRECTORY);
+		error = errno;
+		unbecome_root();
+	}
+	errno = error;
+	if (descriptor >= 0 && ioctl(descriptor, ROAMFS_REQUIRE_CHILD, VALID_STAT(name->st) ? (unsigned long)name->st.st_ex_ino : 0UL) != 0) {
+		end_requirement(descriptor);
+		return -1;
+	}
+	return descriptor;
+}
+
 /* roamfs_renameat replaces a target only if smbd has found one, and has thus checked that the client allows that. */
 static int roamfs_renameat(vfs_handle_struct *handle, files_struct *source_directory, const struct smb_filename *source,
 			   files_struct *target_directory, const struct smb_filename *target)
 {
-	return renameat2(fsp_get_pathref_fd(source_directory), source->base_name, fsp_get_pathref_fd(target_directory), target->base_name,
-			 VALID_STAT(target->st) ? 0 : RENAME_NOREPLACE);
+	int requirement = require_child(source_directory, source), result;
+
+	if (requirement < 0) {
+		return -1;
+	}
+	result = renameat2(fsp_get_pathref_fd(source_directory), source->base_name, fsp_get_pathref_fd(target_directory), target->base_name,
+			   VALID_STAT(target->st) ? 0 : RENAME_NOREPLACE);
+	end_requirement(requirement);
+	return result;
+}
+
+static int roamfs_unlinkat(vfs_handle_struct *handle, files_struct *directory, const struct smb_filename *name, int flags)
+{
+	int requirement = require_child(directory, name), result;
+
+	if (requirement < 0) {
+		return -1;
+	}
+	result = SMB_VFS_NEXT_UNLINKAT(handle, directory, name, flags);
+	end_requirement(requirement);
+	return result;
+}
+
+/* roamfs_create_file reports the file's own write time. smbd keeps the one from its clients' first open or last write. */
+static NTSTATUS roamfs_create_file(vfs_handle_struct *handle, struct smb_request *request, files_struct *directory, struct smb_filename *name,
+				   uint32_t access, uint32_t sharing, uint32_t disposition, uint32_t options, uint32_t attributes, uint32_t oplock,
+				   const struct smb2_lease *lease, uint64_t allocation_size, uint32_t private_flags, struct security_descriptor *security,
+				   struct ea_list *extended_attributes, files_struct **result, int *action, const struct smb2_create_blobs *input_blobs,
+				   struct smb2_create_blobs *output_blobs)
+{
+	NTSTATUS status = SMB_VFS_NEXT_CREATE_FILE(handle, request, directory, name, access, sharing, disposition, options, attributes, oplock, lease,
+						   allocation_size, private_flags, security, extended_attributes, result, action, input_blobs, output_blobs);
+
+	if (NT_STATUS_IS_OK(status) && (*result)->fake_file_handle == NULL && !NT_STATUS_IS_OK(status = vfs_stat_fsp(*result))) {
+		close_file_free(request, result, ERROR_CLOSE);
+	}
+	return status;
 }
 
 static NTSTATUS roamfs_lock_range(vfs_handle_struct *handle, struct byte_range_lock *locks, struct lock_struct *lock)
@@ -310,6 +392,8 @@ static struct vfs_fn_pointers roamfs_functions = {
 	.realpath_fn = roamfs_realpath,
 	.fgetxattr_fn = roamfs_fgetxattr,
 	.renameat_fn = roamfs_renameat,
+	.unlinkat_fn = roamfs_unlinkat,
+	.create_file_fn = roamfs_create_file,
 	.brl_lock_windows_fn = roamfs_lock_range,
 	.lock_fn = roamfs_lock,
 };

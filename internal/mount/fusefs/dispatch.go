@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"syscall"
 	"time"
 
@@ -36,6 +37,8 @@ type fileSystem struct {
 	mappings       *writeback.Tracker
 	internalNames  *internalNames
 	lookahead      *lookahead.Workers
+	// requiredChildren maps a directoryUser to its requiredChild.
+	requiredChildren sync.Map
 	// checkSquashedAccess is nil without root squash.
 	checkSquashedAccess AccessCheck
 }
@@ -89,10 +92,10 @@ var operations = [fusedev.OpcodeCount]struct {
 	fusedev.OpGetlk:       {serve: (*fileSystem).findConflictingLock},
 	fusedev.OpSetlk:       {serve: (*fileSystem).setLock},
 	fusedev.OpSetlkw:      {serve: (*fileSystem).waitForLock},
-	fusedev.OpIoctl:       {serve: (*fileSystem).setLockOptions},
+	fusedev.OpIoctl:       {serve: (*fileSystem).serveIoctl},
 	fusedev.OpOpendir:     {serve: (*fileSystem).openDirectory},
 	fusedev.OpFsyncdir:    {serve: (*fileSystem).syncDirectory},
-	fusedev.OpReleasedir:  {serve: (*fileSystem).releaseDirectory},
+	fusedev.OpReleasedir:  {serve: (*fileSystem).releaseRequiringDirectory},
 }
 
 func newFileSystem(mount *Mount, backend Backend) *fileSystem {

@@ -5,16 +5,12 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// The argument of ioctlSetLockOptions gives a descriptor the lock semantics of SMB. packaging/samba/vfs_roamfs.c has the same numbers.
+// The argument of ioctlSetLockOptions gives a descriptor the lock semantics of SMB.
 const (
-	ioctlSetLockOptions = 0x52f1 // _IO('R', 0xf1)
 	// lockOptionMandatory has reads and writes respect the locks of other owners.
 	lockOptionMandatory = 1
 	// lockOptionExclusive turns F_RDLCK into F_WRLCK, which the kernel refuses on a read-only descriptor. It needs root.
@@ -28,18 +24,14 @@ type lockOptions struct {
 	owner atomic.Uint64
 }
 
-func (fs *fileSystem) setLockOptions(request request) error {
-	input, _ := fusedev.ParseInput[fuse.IoctlIn](request.Request)
+func (options *lockOptions) setFlags(uid uint32, flags uint64) error {
 	switch {
-	case input.Cmd != ioctlSetLockOptions || input.Flags&fuse.IOCTL_DIR != 0:
-		return syscall.ENOTTY
-	case input.Arg&^(lockOptionMandatory|lockOptionExclusive) != 0:
+	case flags&^(lockOptionMandatory|lockOptionExclusive) != 0:
 		return syscall.EINVAL
-	case input.Arg&lockOptionExclusive != 0 && request.Uid != 0:
+	case flags&lockOptionExclusive != 0 && uid != 0:
 		return syscall.EPERM
 	}
-	fs.files.getState(input.Fh).lockOptions.flags.Store(input.Arg)
-	fusedev.NewOutput[fuse.IoctlOut](request.Request)
+	options.flags.Store(flags)
 	return nil
 }
 

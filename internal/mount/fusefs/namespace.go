@@ -137,7 +137,7 @@ func (fs *fileSystem) removeName(request request) error {
 	if request.Opcode == fusedev.OpRmdir {
 		remove = fs.backend.RemoveDirectory
 	}
-	err := remove(volume.WithRemovedChild(uninterruptible, child), request.getCaller(), name.Directory, name.Name)
+	err := remove(volume.WithRemovedChild(fs.applyRequiredChild(uninterruptible, request), child), request.getCaller(), name.Directory, name.Name)
 	if err == nil {
 		fs.cache.RecordDentry(kernelName, 0)
 		fs.cache.RecordUnlink(child)
@@ -185,7 +185,7 @@ func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNod
 			return err
 		}
 	}
-	if err := fs.backend.Rename(ctx, request.getCaller(), source, target, flags); err != nil {
+	if err := fs.backend.Rename(fs.applyRequiredChild(ctx, request), request.getCaller(), source, target, flags); err != nil {
 		return err
 	}
 	if fs.cache.MoveDentry(from, to, flags&unix.RENAME_EXCHANGE != 0); flags == 0 {

@@ -89,7 +89,7 @@ func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, na
 	return volume.changeNames(ctx, []Name{name}, func(current []nameState, _ bool) error {
 		child := current[0].entry.Child
 		switch {
-		case child == 0:
+		case child == 0, !isRequiredChild(ctx, child):
 			return syscall.ENOENT
 		case isDirectory && !fragment.IsDirectory(child):
 			return syscall.ENOTDIR
@@ -120,7 +120,7 @@ func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source
 		}
 		moved, replaced := rename.Source.Child, rename.Target.Child
 		switch {
-		case moved == 0, replaced == 0 && rename.Exchange:
+		case moved == 0, replaced == 0 && rename.Exchange, !isRequiredChild(ctx, moved):
 			return syscall.ENOENT
 		case moved == replaced && source != target:
 			if err := volume.checkHardLinks(ctx, moved, source, target); err != nil || flags != unix.RENAME_NOREPLACE {

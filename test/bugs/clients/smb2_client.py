@@ -54,10 +54,14 @@ class SmbSession:
             if status != STATUS_PENDING:
                 return STATUS_NAMES.get(status, hex(status)), reply
 
-    def create_file(self, path, access=ACCESS_READ_WRITE, disposition=FILE_OPEN, options=0x40):
-        """Return the status and the handle. All share modes are permitted."""
+    def send_create(self, path, access=ACCESS_READ_WRITE, disposition=FILE_OPEN, options=0x40):
+        """Return the status and the response. All share modes are permitted."""
         name = path.replace("/", "\\").encode("utf-16-le")
-        status, reply = self.send_request(CREATE, struct.pack("<HBBI16xIIIIIHHII", 57, 0, 0, 2, access, 0x80, 7, disposition, options, 120, len(name), 0, 0) + name)
+        return self.send_request(CREATE, struct.pack("<HBBI16xIIIIIHHII", 57, 0, 0, 2, access, 0x80, 7, disposition, options, 120, len(name), 0, 0) + name)
+
+    def create_file(self, path, *arguments):
+        """Return the status and the handle."""
+        status, reply = self.send_create(path, *arguments)
         return status, reply[128:144]
 
     def open_file(self, path, *arguments):

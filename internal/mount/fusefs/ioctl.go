@@ -1,0 +1,28 @@
+package fusefs
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+)
+
+// These commands give an SMB server what POSIX lacks. packaging/samba/vfs_roamfs.c has the same numbers.
+const (
+	ioctlSetLockOptions = 0x52f1 // _IO('R', 0xf1)
+	ioctlRequireChild   = 0x52f2 // _IO('R', 0xf2)
+)
+
+func (fs *fileSystem) serveIoctl(request request) error {
+	input, _ := fusedev.ParseInput[fuse.IoctlIn](request.Request)
+	fusedev.NewOutput[fuse.IoctlOut](request.Request)
+	switch isDirectory := input.Flags&fuse.IOCTL_DIR != 0; {
+	case input.Cmd == ioctlSetLockOptions && !isDirectory:
+		return fs.files.getState(input.Fh).lockOptions.setFlags(request.Uid, input.Arg)
+	case input.Cmd == ioctlRequireChild && isDirectory:
+		fs.requiredChildren.Store(directoryUser{request.id, request.Pid}, requiredChild{input.Fh, input.Arg})
+		return nil
+	}
+	return syscall.ENOTTY
+}
