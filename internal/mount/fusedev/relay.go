@@ -190,8 +190,7 @@ func (relay *Relay) takeRequest() error {
 	if server.device.writeBacks.recordRequest(request); mayBeBackground(request.Opcode) {
 		server.device.background.received.Add(1)
 	}
-	if isWriteBack(request) { // It is answered, and its handler does not wait during a drop.
-		defer server.device.BeginPageDrop(request.NodeId)()
+	if request.isAnswered = isWriteBack(request); request.isAnswered {
 		defer server.device.background.answered.Add(1)
 		_ = server.handle(request)
 		return nil

@@ -102,6 +102,9 @@ func (request *Request) TruncateOutput(size int) {
 // The handler's result is then ignored, and it must not block again.
 func (request *Request) WriteVector(parts [][]byte) { request.worker.writeReply(0, parts) }
 
+// IsAnswered reports whether the reply is written. That of a relayed write-back is from the start, and its handler must not block.
+func (request *Request) IsAnswered() bool { return request.isAnswered }
+
 // SetDeadline arranges for onLate to run, right after the reply is written, if that is after deadline.
 func (request *Request) SetDeadline(deadline time.Time, onLate func()) {
 	request.deadline, request.onLate = deadline, onLate

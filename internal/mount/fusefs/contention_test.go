@@ -102,7 +102,7 @@ func TestLastPageIsReadWhileAMutationOfThisMountWaits(t *testing.T) {
 	expectBytes(t, "sendfile", data, err, "content")
 }
 
-func TestLoweringTheSizeDoesNotWaitForTheLeaseOfADirtyPage(t *testing.T) {
+func TestRecallDoesNotWaitForALookupThatWaitsForTheLeaseOfADirtyPage(t *testing.T) {
 	t.Parallel()
 	const storeDelay = 5 * time.Second
 	pageSize := os.Getpagesize()
@@ -117,6 +117,11 @@ func TestLoweringTheSizeDoesNotWaitForTheLeaseOfADirtyPage(t *testing.T) {
 	mapping[0] = 'y' // A full page leaves the marker in place.
 	if size, err := file.Seek(0, io.SeekEnd); err != nil || size != 1<<20 {
 		t.Errorf("SEEK_END returned %d and error %v, expected %d", size, err, 1<<20)
+	}
+	start := time.Now()
+	mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Data: []byte("z"), Offset: 1, Size: 1 << 20})
+	if duration := time.Since(start); duration > storeDelay/2 {
+		t.Errorf("the recall took %v, expected it to end long before the write lease is granted", duration)
 	}
 	mount.callDaemon("WaitForLookups", storeDelay/2)
 	checkError(t, unix.Munmap(mapping))

@@ -55,7 +55,11 @@ func (fs *fileSystem) writeFile(request request) error {
 	fusedev.NewOutput[fuse.WriteOut](request.Request).Size = uint32(len(data))
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 { // The kernel writes back pages of a shared mapping.
 		fs.cache.RecordWriteBack(request.id)
-		fs.mappings.WritePages(request.id, handle, data, input.Offset)
+		if request.IsAnswered() {
+			fs.mappings.QueuePages(request.id, handle, data, input.Offset)
+		} else {
+			fs.mappings.WritePages(request.id, handle, data, input.Offset)
+		}
 		return nil
 	}
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
@@ -74,7 +78,9 @@ func (fs *fileSystem) writeFile(request request) error {
 	} else if write.IsAtMarker {
 		fs.files.getState(input.Fh).lastMarkedAppend.Store(&markedAppend{input.Offset, offset})
 	}
-	write.Finish(offset, len(data))
+	if write.Finish(offset, len(data)); err == nil {
+		_ = fs.mappings.WaitForStores(request.id) // Its drops have not waited for these. After a refusal they stay queued.
+	}
 	if err == nil && input.Flags&syscall.O_DSYNC != 0 { // It comes from the descriptor or RWF_DSYNC. No FSYNC follows a direct write.
 		err = handle.Sync(uninterruptible)
 	}

@@ -180,3 +180,32 @@ func TestRecallAtTheEndOfATruncationFailsNoPageFault(t *testing.T) {
 		expectBytes(t, "the mapping", data, err, "SW"+strings.Repeat(".", length-3))
 	})
 }
+
+// The change of times stands for each drop that no recall has caused.
+func TestUnmappingPublishesTheStoresThatAnOwnDropHasTaken(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	path := mount.addFile("file", "old")
+	mapping, err := unix.Mmap(int(mount.openFile("file", os.O_RDWR).Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	checkError(t, err)
+	mount.callDaemon("SetContention", Contention{StoreDelay: memoryLeaseDuration / 10})
+	copy(mapping, "new")
+	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpWrite, IsBeforeHandler: true}, func() {
+		if err := os.Chtimes(path, time.Unix(1000, 0), time.Unix(1000, 0)); err != nil {
+			t.Error(err)
+		}
+	}, func() {
+		checkError(t, unix.Munmap(mapping))
+		var content string
+		if checkError(t, mount.client.Call("Daemon.ReadRemotely", "file", &content)); content != "new" {
+			t.Errorf("another mount reads %q after munmap, expected %q", content, "new")
+		}
+	})
+}
+
+func (daemon *Daemon) ReadRemotely(name string, content *string) error {
+	daemon.backend.mutex.Lock()
+	defer daemon.backend.mutex.Unlock()
+	*content = string(daemon.backend.files[daemon.backend.names[name]].data)
+	return nil
+}

@@ -103,7 +103,7 @@ func (cache *Cache) checkLease(file uint64, checkAt clock.Instant) {
 }
 
 // revokeFile returns once the kernel uses none of the attributes, pages or size of file that it has now.
-// It waits for no lease and for no request to another machine.
+// Once IsDropUrgent, it waits for no lease and for no request to another machine.
 func (cache *Cache) revokeFile(file uint64) {
 	pages := cache.updatePages(file, func(node *node) {
 		if pages := &node.pages; node.openCount > 0 {
@@ -186,6 +186,9 @@ func (wait *leaseWait) waitForLease(ctx context.Context, wakeup <-chan struct{})
 // requestLease returns when the request should be tried again.
 func (wait *leaseWait) requestLease(ctx context.Context) error {
 	cache := wait.cache
+	if cache.isDisabled.Load() {
+		return fmt.Errorf("the mount has stopped while a request waited for a lease on file %s: %w", fragment.Format(wait.file), syscall.ENOTCONN)
+	}
 	if getNow() > wait.start.addDuration(leaseTimeout) {
 		return fmt.Errorf("file %s had no usable lease for %v: %w", fragment.Format(wait.file), leaseTimeout, syscall.EIO)
 	}

@@ -49,7 +49,7 @@ func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
 		waits.Go(func() error { cache.expireOwnNames(names); return nil })
 	}
 	if hasUsers {
-		waits.Go(func() error { cache.revokeFile(nodeID); return nil })
+		waits.Go(func() error { cache.recallFile(nodeID); return nil })
 		return
 	}
 	cache.invalidateAttributes(nodeID)

@@ -13,7 +13,7 @@ import (
 // pageState describes the page cache and the size of a file. The stripe's lock guards all but changeMutex.
 type pageState struct {
 	// changeMutex is held while all pages are dropped, and until the size that follows is raised to the marker.
-	// Its holder never waits for a lease.
+	// Its holder waits for a lease only in a write-back, and only until IsDropUrgent.
 	changeMutex sync.Mutex
 	// mayExist is set before each reply that fills pages, and cleared before the pages are dropped.
 	mayExist bool
@@ -52,8 +52,8 @@ type pageState struct {
 	watchdogSlot    watchdog.Slot
 	// recallCount is the Cache.invalidationCount of the latest recall or revocation.
 	recallCount uint64
-	// revocationCount counts the revocations in progress.
-	revocationCount int
+	// revocationCount counts the revocations in progress, and recallingCount those of them that a recall waits for.
+	revocationCount, recallingCount int
 	// recalledExpiry is the expiry that they have revoked. With isFinishingLookups, it still covers READ requests.
 	recalledExpiry     clock.Instant
 	isFinishingLookups bool

@@ -1,6 +1,10 @@
 package kernelcache
 
-import "math"
+import (
+	"math"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+)
 
 // The kernel writes no dirty page back before LSEEK, GETATTR or SETATTR, and a written page stays cached.
 
@@ -22,4 +26,23 @@ func (pages *pageState) outdateUnsavedPages() {
 	if pages.version.isBuffered {
 		pages.version.committed = math.MaxUint64
 	}
+}
+
+// recallFile is revokeFile for a recall.
+func (cache *Cache) recallFile(file uint64) {
+	pages := cache.updatePages(file, func(node *node) {
+		if node.openCount > 0 {
+			node.pages.recallingCount++
+		}
+	})
+	if cache.revokeFile(file); pages != nil {
+		cache.updateNode(file, func(*node) { pages.recallingCount-- })
+	}
+}
+
+// IsDropUrgent reports whether a drop of the pages of file must not wait until their stores are applied. That needs the write
+// lease, which waits for a recall and for a write of this mount. Any other drop does wait, so that munmap(2) publishes the stores.
+func (cache *Cache) IsDropUrgent(file uint64) (isUrgent bool) {
+	cache.updateNode(file, func(node *node) { isUrgent = node.pages.recallingCount+node.pages.writeCount > 0 })
+	return isUrgent || cache.backend.GetLeaseExpiry(file).Sub(clock.Now()) <= expiryMargin
 }

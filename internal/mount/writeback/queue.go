@@ -37,12 +37,17 @@ type applyAttempt struct {
 }
 
 // WritePages takes the write-back of data at offset. It returns when the stores are applied, refused or
-// lost, or as soon as a notification may be waiting for it.
+// lost, or as soon as an urgent notification may be waiting for it.
 func (tracker *Tracker) WritePages(id uint64, handle Handle, data []byte, offset uint64) {
+	tracker.QueuePages(id, handle, data, offset)()
+}
+
+// QueuePages is WritePages, of which it returns the wait.
+func (tracker *Tracker) QueuePages(id uint64, handle Handle, data []byte, offset uint64) (wait func()) {
 	file := tracker.findFile(id)
 	patch := file.buildPatch(data, offset)
 	if len(patch.After) == 0 {
-		return
+		return func() {}
 	}
 	tracker.queuedBytes.Add(int64(len(patch.After)))
 	queued := &queuedPatch{Patch: patch, handle: handle, removed: make(chan struct{})}
@@ -50,10 +55,13 @@ func (tracker *Tracker) WritePages(id uint64, handle Handle, data []byte, offset
 	file.queue = append(file.queue, queued)
 	attempt := file.startAttemptLocked()
 	file.mutex.Unlock()
+	return func() { tracker.waitForPatch(id, queued, attempt) }
+}
 
+func (tracker *Tracker) waitForPatch(id uint64, queued *queuedPatch, attempt *applyAttempt) {
 	ticker := time.NewTicker(notificationPollInterval)
 	defer ticker.Stop()
-	for !tracker.kernel.HasPageNotification(id) {
+	for !tracker.kernel.HasPageNotification(id) || !tracker.kernel.IsDropUrgent(id) {
 		select {
 		case <-queued.removed:
 			return

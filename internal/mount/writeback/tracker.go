@@ -4,7 +4,7 @@
 // Invariants:
 //   - Only a file with a handle that is open for reading and writing is tracked. mmap(2) of such a handle
 //     drops the file's pages, so each page that becomes dirty was filled while its file was tracked.
-//   - A write-back never holds up a notification: a recall may wait for that, and the write lease for the recall.
+//   - A write-back holds up no notification that a recall waits for, because the write lease waits for the recall.
 //   - Stores that the kernel has handed over are visible on this mount, and are applied in order. They stay
 //     queued while the owner is unreachable. Their loss is reported to the handles, never to the kernel,
 //     which would pass the error to the next caller on any descriptor.
@@ -25,6 +25,7 @@ import (
 type Kernel interface {
 	DropPages(file uint64)
 	HasPageNotification(nodeID uint64) bool
+	IsDropUrgent(file uint64) bool
 	ForgetWriteBacks(nodeID uint64)
 }
 

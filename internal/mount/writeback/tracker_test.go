@@ -42,6 +42,8 @@ func newTestFile(limits Limits, content []byte) *testFile {
 	return file
 }
 
+func (*testFile) IsDropUrgent(uint64) bool { return true }
+
 func (*testFile) ForgetWriteBacks(uint64) {}
 
 func (file *testFile) HasPageNotification(uint64) bool { return file.hasNotification.Load() }
