@@ -134,6 +134,9 @@ func (peers *peerSet) getStarvationAllowance() time.Duration {
 }
 
 func (peers *peerSet) isUnreachable(site uint32) bool {
+	if site != peers.config.Site && peers.getPeer(site) == nil {
+		return true // It was removed, so no pause explains its silence.
+	}
 	if peers.isResuming() || peers.isCatchingUp(site) {
 		return false
 	}

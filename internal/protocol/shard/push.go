@@ -28,7 +28,11 @@ const (
 // addNeighbors adds what the peer at site would otherwise spend its next round trips on: the file that a lookup names,
 // the first files of a directory, and the directories below it, which this site walks at LAN speed.
 func (server *prefetchServer) addNeighbors(reply *pb.Reply, read *pb.Read, session *lease.Session, site uint32) {
-	missed, stallBytes := reply.Grants[0], int(server.peers.getPeer(site).roundTripTime.Seconds()*float64(server.config.GetSendRate(site)))
+	peer := server.peers.getPeer(site)
+	if peer == nil {
+		return // Its site was removed while the read waited.
+	}
+	missed, stallBytes := reply.Grants[0], int(peer.roundTripTime.Seconds()*float64(server.config.GetSendRate(site)))
 	entries := missed.Entries[:min(len(missed.Entries), lease.MaxPeerListing)]
 	server.setOutboxEnd(reply, session)
 	switch {
