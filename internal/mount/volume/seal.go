@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -20,6 +21,9 @@ import (
 // copyPollInterval is the pause between the checks of a seal that waits for its copies.
 const copyPollInterval = 200 * time.Millisecond
 
+// defaultSealTimeout bounds the time for which a seal holds back the changes of its source.
+const defaultSealTimeout = 5 * time.Minute
+
 // SealRequest describes a call of Seal.
 type SealRequest struct {
 	// Source is a directory.
@@ -30,6 +34,8 @@ type SealRequest struct {
 	CopySites  []uint32
 	// Wait returns only when each copy is durable and its path pinned.
 	Wait bool
+	// Timeout does not include that wait. 0 means defaultSealTimeout.
+	Timeout time.Duration
 	// Report is Subtree.Report.
 	Report func(Progress)
 }
@@ -63,7 +69,7 @@ func (volume *Volume) Seal(ctx context.Context, caller *pb.Credentials, request 
 				return syscall.EEXIST
 			}
 			options.Caller = claimant
-			root, err = sealedtree.Seal(cluster, options)
+			root, err = cluster.sealWithTimeout(options, cmp.Or(request.Timeout, defaultSealTimeout))
 			return err
 		})
 	}
@@ -192,6 +198,17 @@ func (cluster *treeCluster) updateProgress(update func(*Progress)) {
 	if update(&cluster.progress); cluster.report != nil {
 		cluster.report(cluster.progress)
 	}
+}
+
+func (cluster *treeCluster) sealWithTimeout(options sealedtree.SealOptions, timeout time.Duration) (root uint64, err error) {
+	ctx, cancel := context.WithTimeout(cluster.ctx, timeout)
+	defer cancel()
+	limited := &treeCluster{volume: cluster.volume, ctx: ctx, report: cluster.report}
+	root, err = sealedtree.Seal(limited, options)
+	if cluster.progress = limited.progress; err != nil && ctx.Err() != nil && cluster.ctx.Err() == nil {
+		err = fmt.Errorf("the seal gave up after %v (%s): %w", timeout, err.Error(), syscall.ETIMEDOUT)
+	}
+	return root, err
 }
 
 func (cluster *treeCluster) waitForCopies(root uint64) error {
