@@ -13,7 +13,16 @@ The first version failed if a node was silent. `TestPromisesHoldUnderEveryFault`
 
 **Cost.** `--wait` waits while a node of a copy is down, and inspects each replica once.
 
-## Not fixed
+## A fault between the references and the record
 
-A fault between the first reference and the record, on a tree that is already sealed, still leaves an unrecorded copy. Repeating the command records it, and `unseal` frees it.
-The owner could add the references after the record, but then a node would decode a manifest of up to 2 GiB that any mount may have written.
+That still left an unrecorded copy of a tree that was already sealed. A site now stores the references, but fetches nothing until the tree's owner asks how much is pending, which the owner does
+only for a recorded copy. References that a recovery adds are fetched at once. Every 10 s a shard asks whether the tree of an unrecorded copy still exists, since no replica's audit would find its references.
+
+| Rejected | Why |
+|---|---|
+| The owner adds the references after the record. | A node would decode a manifest of up to 2 GiB that any mount may have written. |
+| The site drops the references of a command that has failed. | It needs a fence against a slow command's record, and a mistake there loses a confirmed copy. |
+
+**Cost.** A copy that no command waits for starts up to 3 s later. A failed command leaves one reference row per extent, and no file data, until it is repeated or the tree is unsealed or removed.
+
+**Test.** `TestCopyTakesNoSpaceUntilItIsRecorded`. The simulation's check for pending work ignores the references of an unrecorded copy while its tree exists.

@@ -162,7 +162,8 @@ func (sim *simulation) findPendingWork() error {
 			counts := []int{
 				len(rows.ListIntentFragments(0, 1)), len(rows.ListDecisions(1)), transferCount,
 				len(rows.ListPinRequests(0, 1)), len(slices.DeleteFunc(rows.ListGatherRequests(0, math.MaxInt), group.isBorrowed)), group.leader.leader.GetStatus().MovesInFlight,
-				len(rows.ListFreezingDrafts(0, 1)), len(rows.ListIncompleteCopies(0, 1)), len(rows.ListPendingHolders(0, 1)),
+				len(rows.ListFreezingDrafts(0, 1)), len(rows.ListIncompleteCopies(0, 1)),
+				len(slices.DeleteFunc(rows.ListPendingHolders(0, math.MaxInt), func(root uint64) bool { return sim.isUnrecordedCopy(root, site.number) })),
 			}
 			if slices.Max(counts) > 0 {
 				return fmt.Errorf("shard %d of site %d has intents, decisions, transfers, pin requests, gather requests, moves, freezes, copies, pending references: %v", group.shard, site.number, counts)

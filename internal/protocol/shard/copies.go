@@ -16,6 +16,8 @@ const (
 	maxCopyBytes = 256 << 20
 	// copyRetryInterval is the pause after a failed step of a copy, and between the checks of an incomplete one.
 	copyRetryInterval = 2 * time.Second
+	// unrecordedAuditInterval is the pause between the checks whether the holder of an unrecorded copy still exists.
+	unrecordedAuditInterval = 10 * time.Second
 )
 
 type copyFailure struct {
@@ -37,8 +39,10 @@ type copyManager struct {
 
 	// copyFailures has the last failure of each holder that has pending references.
 	copyFailures map[uint64]copyFailure
-	backoff      *moveBackoff
-	copyLock     task.Mutex
+	// recordedHolders has the holders with pending references whose owner has asked for the copy in this term.
+	recordedHolders     map[uint64]bool
+	backoff             *moveBackoff
+	copyLock, auditLock task.Mutex
 }
 
 func newCopyManager(
@@ -47,14 +51,44 @@ func newCopyManager(
 ) *copyManager {
 	return &copyManager{
 		termContext: term, peers: peers, rpc: rpc, resolver: resolver, pins: pins, executor: executor, stager: stager, auditor: auditor,
-		copyFailures: map[uint64]copyFailure{}, backoff: newMoveBackoff(term),
+		copyFailures: map[uint64]copyFailure{}, recordedHolders: map[uint64]bool{}, backoff: newMoveBackoff(term),
+	}
+}
+
+// listActiveHolders returns the holders whose pending references are to be copied. A command adds its references before
+// it records the copy, and may fail in between. So they take no space until the owner asks, unless a recovery has added them.
+func (copies *copyManager) listActiveHolders() []uint64 {
+	holders := copies.view.ListPendingHolders(0, math.MaxInt)
+	maps.DeleteFunc(copies.recordedHolders, func(holder uint64, _ bool) bool { return !slices.Contains(holders, holder) })
+	return slices.DeleteFunc(holders, func(holder uint64) bool {
+		if !copies.recordedHolders[holder] && copies.hasRemovedSource(holder) {
+			copies.recordedHolders[holder] = true
+		}
+		return !copies.recordedHolders[holder]
+	})
+}
+
+func (copies *copyManager) hasRemovedSource(holder uint64) bool {
+	return copies.peers.removedSites != 0 && slices.ContainsFunc(copies.view.ListPendingReferences(holder, nil, math.MaxInt),
+		func(reference *pb.Reference) bool { return copies.peers.isRemoved(reference.Extent.Site) })
+}
+
+// auditUnrecordedCopies drops the references of deleted holders, which no audit of a replica would find.
+func (copies *copyManager) auditUnrecordedCopies() {
+	for len(copies.view.ListPendingHolders(0, 1)) > 0 {
+		copies.scheduler.Sleep(unrecordedAuditInterval)
+		for _, holder := range copies.view.ListPendingHolders(0, math.MaxInt) {
+			if !copies.recordedHolders[holder] && slices.ContainsFunc(copies.auditor.auditReferences(copies.view.ListPendingReferences(holder, nil, 1)), isReleased) {
+				copies.serveDropReferences(holder)
+			}
+		}
 	}
 }
 
 // copyPendingExtents makes the extents of the pending references durable at this site. The holders take turns.
 func (copies *copyManager) copyPendingExtents() {
 	defer clear(copies.copyFailures)
-	for holders := copies.view.ListPendingHolders(0, math.MaxInt); len(holders) > 0; holders = copies.view.ListPendingHolders(0, math.MaxInt) {
+	for holders := copies.listActiveHolders(); len(holders) > 0; holders = copies.listActiveHolders() {
 		maps.DeleteFunc(copies.copyFailures, func(holder uint64, _ copyFailure) bool { return !slices.Contains(holders, holder) })
 		hasCopied := false
 		for _, holder := range holders {
@@ -145,4 +179,5 @@ func countReferencedBytes(references []*pb.Reference) (byteCount uint64) {
 
 func (copies *copyManager) startPendingCopies() {
 	copies.copyLock.TryGo(copies.scheduler, copies.copyPendingExtents)
+	copies.auditLock.TryGo(copies.scheduler, copies.auditUnrecordedCopies)
 }

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"cmp"
+	"errors"
+	"strings"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -20,6 +22,10 @@ func (copies *copyManager) serveCountPending(holder uint64) *pb.Reply {
 			break
 		}
 	}
+	if count.PendingBytes > 0 && !copies.recordedHolders[holder] {
+		copies.recordedHolders[holder] = true
+		copies.startPendingCopies()
+	}
 	if failure := copies.copyFailures[holder].reply; count.PendingBytes > 0 && isNoSpace(failure) {
 		return failure.CloneVT()
 	}
@@ -31,7 +37,9 @@ func (copies *copyManager) serveCountUnderReplicated(holder uint64) (reply *pb.R
 	for references := copies.view.ListHeldReferences(holder, nil, maxTreeBatchLength); len(references) > 0 && reply.Code == pb.Code_CODE_OK; {
 		copies.awaitCallback(func(finish func()) {
 			copies.env.CountUnderReplicated(makeReferenceClaims(references), func(byteCount uint64, err error) {
-				if reply.Tree.PendingBytes += byteCount; err != nil {
+				if reply.Tree.PendingBytes += byteCount; errors.Is(err, syscall.ENOSPC) {
+					reply = copies.peers.makeNoSpace(copies.config.Site, strings.TrimSuffix(err.Error(), ": "+syscall.ENOSPC.Error()))
+				} else if err != nil {
 					reply = makeRefusal("the copy at %s may lack a replica: %v", copies.formatSites(copies.config.Site), err)
 				}
 				finish()
