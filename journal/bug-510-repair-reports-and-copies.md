@@ -13,7 +13,12 @@ The endless retry of an incomplete copy is [bug 512](bug-512-copy-of-lost-bytes.
 
 My first test of the interruption ran ever longer recoveries on one cluster, and passed with the report after the step: no run stopped at that step.
 
-## Not fixed
+## The pointers to lost fragments are no defect
 
-Stored pointers to lost fragments are never deleted, and a repair keeps all damaged names in memory. Neither gives a wrong answer. I did not try to delete the pointers:
-at a home, a missing pointer means "deleted", and a later recovery compares their epochs.
+They stay on purpose, and break no promise. The brief's pointer storm is about forwarding chains and lookups, and these pointers cause neither.
+
+- They cannot be deleted safely. A pointer to a removed site may be stale, because the fragment had moved on to a site that remains. At its home a missing pointer means "deleted", and a later recovery compares their epochs.
+- They do not grow. Each existed while its file did, so a site stores no more after the loss than before.
+
+`TestPointersToLostFragmentsAreIdle` loses a site and runs 10 simulated minutes: the pointers are the same, no message names the lost file, and a read of it is told that it is gone.
+A repair also keeps the damaged names in memory, but only while that command runs.

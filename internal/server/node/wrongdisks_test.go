@@ -19,7 +19,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 )
 
-var diskSeedCount = flag.Uint64("disk-seeds", 2, "number of seeds of TestRandomStartsOnWrongDisks")
+var diskSeedCount = flag.Uint64("disk-seeds", 2, "number of seeds of each TestRandomStarts test")
 
 // diskShuffler starts nodes on wrong disks, and keeps the current ones.
 type diskShuffler struct {
@@ -39,8 +39,9 @@ func (shuffler *diskShuffler) stopNode(number uint32) {
 		return
 	}
 	delete(shuffler.parkedWitnesses, number)
-	if path := shuffler.GetDataDirectory(number); bytes.Equal(shuffler.readWitness(number), parked) {
-		requireNoError(shuffler.t, unparkDisk(path))
+	path := shuffler.GetDataDirectory(number)
+	if witness := shuffler.readWitness(number); bytes.Equal(witness, parked) || len(witness) == 0 {
+		requireNoError(shuffler.t, errors.Join(unparkDisk(path), os.WriteFile(shuffler.GetWitnessPath(number), parked, 0o600)))
 	} else {
 		requireNoError(shuffler.t, os.RemoveAll(path+".current"))
 	}
@@ -52,12 +53,14 @@ func (shuffler *diskShuffler) readWitness(number uint32) []byte {
 	return content
 }
 
-// startNode starts a stopped node on a copy of the directory with sourceSuffix, or on an empty one if that is "".
+// startNode starts a stopped node on a copy of the directory with sourceSuffix, or on an empty one if that is "" or "new machine".
 func (shuffler *diskShuffler) startNode(number uint32, sourceSuffix string) {
 	path := shuffler.GetDataDirectory(number)
 	shuffler.parkedWitnesses[number] = shuffler.readWitness(number)
 	requireNoError(shuffler.t, os.Rename(path, path+".current"))
-	if sourceSuffix != "" {
+	if sourceSuffix == "new machine" {
+		requireNoError(shuffler.t, os.Remove(shuffler.GetWitnessPath(number)))
+	} else if sourceSuffix != "" {
 		requireNoError(shuffler.t, os.CopyFS(path, os.DirFS(path+sourceSuffix)))
 	}
 	shuffler.StartNode(number)
@@ -104,13 +107,24 @@ func TestRandomStartsOnWrongDisks(t *testing.T) {
 	for seed := range *diskSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomStarts(t, rand.New(rand.NewPCG(seed, 0)), seed%2 == 0)
+			runRandomStarts(t, rand.New(rand.NewPCG(seed, 0)), seed%2 == 0, false)
+		})
+	}
+}
+
+func TestRandomStartsOfSitesOnOtherMachines(t *testing.T) {
+	t.Parallel()
+	for seed := range *diskSeedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomStarts(t, rand.New(rand.NewPCG(seed, 1)), seed%3 != 1, true)
 		})
 	}
 }
 
 // runRandomStarts takes the backup of site 1 before it adds any other, and its nodes sometimes get the cluster file of that time.
-func runRandomStarts(t *testing.T, random *rand.Rand, hasSecondSite bool) {
+// With changesMachines, machines also reboot or are replaced, and site 2 restarts too, on anything but a backup.
+func runRandomStarts(t *testing.T, random *rand.Rand, hasSecondSite, changesMachines bool) {
 	var firstConfig *cluster.Config
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 2, ConfigureNode: func(site uint32, config *node.Config) {
 		if firstConfig == nil {
@@ -139,10 +153,19 @@ func runRandomStarts(t *testing.T, random *rand.Rand, hasSecondSite bool) {
 
 	for step := range 10 {
 		numbers := random.Perm(3)[:1+random.IntN(3)]
+		sources := []string{"", ".backup", ".current", "original", "original"}
+		if changesMachines {
+			sources = append(sources, "new machine", "rebooted", "rebooted")
+		}
+		if changesMachines && hasSecondSite && random.IntN(3) == 0 {
+			sources[1] = "original"
+			for position := range numbers {
+				numbers[position] += 3
+			}
+		}
 		for _, index := range numbers {
 			shuffler.stopNode(uint32(index + 1))
 		}
-		sources := []string{"", ".backup", ".current", "original", "original"}
 		source, isCut := sources[random.IntN(len(sources))], random.IntN(3) == 0
 		c.SetSiteDown(1, isCut)
 		for _, index := range numbers {
@@ -150,7 +173,10 @@ func runRandomStarts(t *testing.T, random *rand.Rand, hasSecondSite bool) {
 				source = sources[random.IntN(len(sources))]
 			}
 			t.Logf("step %d: node %d starts on %q, isCut is %t", step, index+1, source, isCut)
-			if source == "original" {
+			if source == "rebooted" {
+				requireNoError(t, rebootMachine(c.GetDataDirectory(uint32(index+1))))
+			}
+			if source == "original" || source == "rebooted" {
 				c.StartNode(uint32(index + 1))
 			} else {
 				shuffler.startNode(uint32(index+1), source)
@@ -165,10 +191,14 @@ func runRandomStarts(t *testing.T, random *rand.Rand, hasSecondSite bool) {
 	}
 
 	c.SetSiteDown(1, false)
-	for number := uint32(1); number <= 3; number++ {
+	lastNumber := uint32(3)
+	if changesMachines && hasSecondSite {
+		lastNumber = 6
+	}
+	for number := uint32(1); number <= lastNumber; number++ {
 		shuffler.stopNode(number)
 	}
-	for number := uint32(1); number <= 3; number++ {
+	for number := uint32(1); number <= lastNumber; number++ {
 		c.StartNode(number)
 	}
 	c.WaitUntilHealthy()

@@ -25,7 +25,7 @@ def list_differences(directory, contents):
 def restore_show(mount):
     with open(f"{os.environ['ROAMFS_SOURCE']}/docs/backup.md") as document:
         commands = re.search(r"^roamfs fsck /studio --repair.*\n((?:.*\n)+?)roamfs site add", document.read(), re.MULTILINE)[1]
-    subprocess.run(["bash", "-e", "-o", "pipefail", "-c", commands.replace("/studio", mount)], check=True, timeout=120)
+    subprocess.run(["bash", "-e", "-o", "pipefail", "-c", commands.replace("roamfs ", f"{PROGRAM} ").replace("/studio", mount)], check=True, timeout=120)
 
 
 def check_two_recoveries(simulation):
