@@ -43,12 +43,15 @@ func (inspector *inspector) serveInspect(request *pb.Message) *pb.Reply {
 			reply.Placement = inspector.placer.explainPlacement(inode)
 		}
 	}
-	byteCount := 0
+	byteCount, getInode := 0, inspector.view.GetInode
+	if request.GetInspect().GetTestedLock() != nil || request.GetInspect().GetAwaitedLock() != nil {
+		getInode = inspector.view.GetHeader
+	}
 	for _, id := range request.GetInspect().Fragments {
 		if byteCount >= maxInspectBytes {
 			break
 		}
-		if inode := inspector.view.GetInode(id); inode != nil {
+		if inode := getInode(id); inode != nil {
 			byteCount += inode.SizeVT()
 			grant := &pb.Grant{Inode: inode, OwnerSite: inspector.config.Site}
 			if attempt := inspector.placer.moves[id]; attempt != nil {

@@ -197,7 +197,7 @@ func (server *mutationServer) makeMutationReply(request *pb.Message, run *execut
 			server.orphans.recordRead(grant.Inode, mutation.Mount)
 			server.grantor.leaseGrant(grant, session, mutation.Mount)
 		}
-		server.addSlices(grant, result)
+		server.addSlices(grant, mutation, result)
 		reply.Grants = append(reply.Grants, grant)
 	}
 	return server.grantor.attachSession(reply, session, request)
