@@ -19,8 +19,8 @@
 |---|---|---|---|
 | `flock` | 1.7 and 2.1 s | 0.03 s | The replies to a lock and to its test have no slices. |
 | `chmod` | 1.4 and 2.7 s | 0.04 s | Nor does the reply to any other mutation that writes no data. Without a patch, it then has no lease. |
-| `where` | 2.3 and 4.4 s | not fixed | |
-| The first open and write of a new client | 9.0 s (one run) | not fixed | One such client was refused after 4 s. |
+| `where` | 2.3 and 4.4 s | 4.0 s | None. |
+| The first open and write of a new client | 9.0 s (one run) | 5.2 s | None. In one run, such a client was refused after 4 s. |
 
 A compaction delayed a save by 0.3 to 0.4 s, and a handoff by 0.7 s.
 
