@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/lab/sim"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
@@ -182,32 +181,21 @@ func TestHealthySiteSurvivesPowerLossAfterEachNodeFault(t *testing.T) {
 
 func TestHealthySiteSurvivesPowerLossAfterAFullDisk(t *testing.T) {
 	cluster := newClusterForSmallDisks(t)
-	root := attachSmallDisk(t, cluster, faultyNode)
+	disk := attachSmallDisk(t, cluster, faultyNode)
 	test := startPowerLossTest(t, cluster, 3, func(*sim.Topology) {})
 	test.allowsNoSpace = true
-	filler := openTestFile(t, root+"/filler", os.O_WRONLY|os.O_CREATE)
 	fillDisk := func(freeBytes int64) {
-		for size := int64(0); ; {
-			var space unix.Statfs_t
-			harness.RequireNoError(t, unix.Statfs(root, &space))
-			step := min(int64(space.Bavail)*space.Frsize-freeBytes, 16<<20)
-			if step <= 0 {
-				break
-			}
-			if unix.Fallocate(int(filler.Fd()), 0, size, step) == nil { // The node may have taken the space meanwhile.
-				size += step
-			}
-		}
+		harness.RequireNoError(t, disk.FillSpace(freeBytes))
 		test.waitForNode(faultyNode, "has no space", func(node admin.NodeStatus) bool { return node.AvailableBytes == 0 })
 	}
 	test.runRound("only the reserve is free", func() {
 		fillDisk(200 << 20)
-		harness.RequireNoError(t, filler.Truncate(0))
+		harness.RequireNoError(t, disk.FreeSpace())
 	})
 	test.runRound("nothing is free", func() {
 		fillDisk(0)
 		_ = test.ControlProcess(sim.KindNode, faultyNode, sim.ActionKill) // It may have exited by itself.
-		harness.RequireNoError(t, filler.Truncate(0))
+		harness.RequireNoError(t, disk.FreeSpace())
 		test.runActions("start")
 	})
 	test.verifyAllRounds()

@@ -27,21 +27,13 @@ func newClusterForSmallDisks(t *testing.T) *harness.Cluster {
 	return harness.NewCluster(t)
 }
 
-// attachSmallDisk puts the data directory of node on a new tmpfs, and returns a path of its root.
-// The tmpfs is in no mount table, so it ends with the test process.
-func attachSmallDisk(t *testing.T, cluster *harness.Cluster, node string) string {
+// attachSmallDisk puts the data directory of node on a new tmpfs.
+func attachSmallDisk(t *testing.T, cluster *harness.Cluster, node string) *sim.SmallDisk {
 	t.Helper()
-	configuration, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	disk, err := cluster.Directory.AttachSmallDisk(node, smallDiskMiB)
 	harness.RequireNoError(t, err)
-	defer unix.Close(configuration) //nolint:errcheck // Nothing is written through it.
-	harness.RequireNoError(t, errors.Join(unix.FsconfigSetString(configuration, "size", fmt.Sprint(smallDiskMiB, "m")), unix.FsconfigCreate(configuration)))
-	descriptor, err := unix.Fsmount(configuration, unix.FSMOUNT_CLOEXEC, 0)
-	harness.RequireNoError(t, err)
-	t.Cleanup(func() { _ = unix.Close(descriptor) })
-	root := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), descriptor)
-	harness.RequireNoError(t, errors.Join(
-		os.Mkdir(root+"/node", 0o700), os.MkdirAll(cluster.Directory.GetDataDirectory(""), 0o755), os.Symlink(root+"/node", cluster.Directory.GetDataDirectory(node))))
-	return root
+	t.Cleanup(func() { _ = disk.Close() })
+	return disk
 }
 
 // diskFiller writes files of one length, and knows which of them were saved.
@@ -161,7 +153,7 @@ func TestDisksFilledByAnotherProgram(t *testing.T) {
 	cluster := newClusterForSmallDisks(t)
 	var foreignPaths []string
 	for _, node := range firstSiteNodes {
-		foreignPaths = append(foreignPaths, attachSmallDisk(t, cluster, node)+"/foreign")
+		foreignPaths = append(foreignPaths, attachSmallDisk(t, cluster, node).Root+"/foreign")
 	}
 	cluster.StartProcesses(sim.NewTopology(1))
 	savedPath, savedContent := cluster.GetPath("vancouver-1", "saved"), generateContent(1, 1<<20)

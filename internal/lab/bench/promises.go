@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/lab/history"
@@ -14,6 +15,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/lab/history/workload"
 	"github.com/guhl-pictures/roamfs/internal/lab/sim"
 	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 )
 
 const (
@@ -85,6 +87,12 @@ func (l Launcher) RunPromises(ctx context.Context, options PromisesOptions) (*Pr
 	topology := sim.NewTopology(options.SiteCount)
 	topology.SetMountCount(2)
 	topology.HasLANFaults = true
+	if slices.ContainsFunc(nemesis.ListMaintenanceFaultNames(), func(name string) bool { return slices.Contains(options.Faults, name) }) {
+		topology.ReplacementTimeout.Duration = nemesis.MaintenanceReplacementTimeout
+		for index := range topology.Sites {
+			topology.Sites[index].NodeCount = new(uint32(nemesis.MaintenanceNodeCount))
+		}
+	}
 	if options.RTT != 0 {
 		topology.SetRTT(options.RTT)
 	}
@@ -126,6 +134,13 @@ func (r *promisesRun) recordHistory(ctx context.Context, injectFaults func(conte
 		WaitUntilReplicated: func(ctx context.Context) error {
 			return r.waitForAudit(ctx, func(audit operator.Audit) bool { return audit.UnderReplicated == 0 })
 		},
+		RunAdminCommand: func(arguments ...string) error {
+			ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+			defer cancel()
+			_, err := r.Program.RunCommand(ctx, append(arguments, "--cluster", r.status.AdminClusterPath, "--cert", r.status.AdminCertificatePath)...)
+			return err
+		},
+		WaitForNodes: func(ids []string, check func(admin.NodeStatus) bool) error { return r.waitForNodes(ctx, ids, check) },
 	}
 	groupWorkers := r.listProfileWorkers(workload.ProfileGeneral, r.options.GroupCount)
 	if err := r.runPhase(ctx, workload.PhasePrepare, groupWorkers[:1], nil); err != nil {
@@ -158,6 +173,27 @@ func (r *promisesRun) waitForAudit(ctx context.Context, isDone func(operator.Aud
 			return nil
 		case ctx.Err() != nil:
 			return errors.Join(fmt.Errorf("fsck still reports %+v after %s", audit, repairTimeout), err)
+		}
+	}
+}
+
+// waitForNodes runs status until check accepts each of the nodes ids.
+func (r *promisesRun) waitForNodes(ctx context.Context, ids []string, check func(admin.NodeStatus) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	for ; ; time.Sleep(auditPollInterval) {
+		status, err := operator.RunJSON[admin.Status](ctx, r.Program, "status", r.status.Sites[0].Mounts[0].Path)
+		remaining := slices.Clone(ids)
+		for _, site := range status.Sites {
+			for _, node := range site.Nodes {
+				remaining = slices.DeleteFunc(remaining, func(id string) bool { return id == node.Name && check(node) })
+			}
+		}
+		if len(remaining) == 0 {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return errors.Join(fmt.Errorf("the nodes %v have not reached the expected state after %s", remaining, repairTimeout), err)
 		}
 	}
 }

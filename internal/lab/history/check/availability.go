@@ -59,7 +59,7 @@ func (c *checker) checkAvailability() {
 		handle := operation.Handle
 		if !operation.IsPending() && !operation.HasResult() &&
 			!c.canReportLoss(operation, cmp.Or(lockTimes[handle], writeTimes[handle])) && !c.canReportLostStore(operation) &&
-			!c.canReportLossAfterClose(operation) {
+			!c.canReportLossAfterClose(operation) && !c.canLackSpace(operation) {
 			c.checkError(operation)
 		}
 		c.checkDuration(operation)
@@ -90,6 +90,15 @@ func (c *checker) canReportLoss(operation *history.Operation, leaseNs int64) boo
 		return fault.Kind != history.FaultMountKill && canSeparateFromOwner(fault, operation) &&
 			(leaseNs != 0 && isDuringFault(fault, leaseNs, operation.ReturnNs) ||
 				isWrite && operation.CallNs < fault.EndNs && fault.StartNs < operation.ReturnNs)
+	})
+}
+
+// canLackSpace reports whether operation stores data or saves it, and failed with ENOSPC for a full disk since its descriptor was opened.
+func (c *checker) canLackSpace(operation *history.Operation) bool {
+	isStoring := operation.Kind.IsSave() || slices.Contains(
+		[]history.Kind{history.KindWrite, history.KindAppend, history.KindReplace, history.KindCreate, history.KindSetAttribute, history.KindTruncate}, operation.Kind)
+	return operation.Errno == syscall.ENOSPC && isStoring && slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
+		return fault.Kind == history.FaultDiskFull && isDuringFault(fault, c.getOpenTime(operation), operation.ReturnNs)
 	})
 }
 

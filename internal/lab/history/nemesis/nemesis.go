@@ -24,6 +24,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/lab/history"
 	"github.com/guhl-pictures/roamfs/internal/lab/history/check"
 	"github.com/guhl-pictures/roamfs/internal/lab/sim"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 )
 
 // Nemesis injects faults. InjectFaults needs LAN faults, and at least three sites with three
@@ -34,8 +35,11 @@ type Nemesis struct {
 	Recorder   *history.Recorder
 	// WaitUntilReplicated returns once every shard and extent has all its replicas.
 	WaitUntilReplicated func(context.Context) error
-	Progress            io.Writer
-	Seed                uint64
+	// RunAdminCommand runs roamfs with an admin certificate. WaitForNodes returns once check accepts the status of each of ids.
+	RunAdminCommand func(arguments ...string) error
+	WaitForNodes    func(ids []string, check func(admin.NodeStatus) bool) error
+	Progress        io.Writer
+	Seed            uint64
 	// HasOverlaps adds a node fault to each fault of a link or a mount, which tests failovers during
 	// cuts. It is off because a refusal can then take over 5 s, a limit in docs/guarantees.md that the
 	// checker still reports. Set it to search for wrong answers (journal/history-checking.md).
@@ -73,7 +77,7 @@ type definition struct {
 	inject          func(n *Nemesis, targets []string) error
 }
 
-// ListFaultNames returns the names of all faults.
+// ListFaultNames returns the names of the faults that any simulation can have.
 func ListFaultNames() (names []string) {
 	for _, fault := range definitions {
 		names = append(names, fault.name)
@@ -83,9 +87,10 @@ func ListFaultNames() (names []string) {
 
 // CheckFaultNames returns an error for the first name that is not a fault.
 func CheckFaultNames(names []string) error {
+	known := slices.Concat(ListFaultNames(), ListMaintenanceFaultNames())
 	for _, name := range names {
-		if !slices.Contains(ListFaultNames(), name) {
-			return fmt.Errorf("unknown fault %q; the faults are %v", name, ListFaultNames())
+		if !slices.Contains(known, name) {
+			return fmt.Errorf("unknown fault %q; the faults are %v", name, known)
 		}
 	}
 	return nil
@@ -112,14 +117,14 @@ func (n *Nemesis) InjectFaults(ctx context.Context, names []string, duration tim
 }
 
 func (n *Nemesis) injectRounds(ctx context.Context, names []string, duration time.Duration) error {
-	deadline := time.Now().Add(duration)
+	deadline, known := time.Now().Add(duration), slices.Concat(definitions, maintenanceFaults)
 	for len(names) > 0 {
 		for _, index := range n.random.Perm(len(names)) {
 			if ctx.Err() != nil || duration > 0 && time.Now().After(deadline) {
 				return ctx.Err()
 			}
 			time.Sleep(n.drawDuration(time.Second, 2*time.Second))
-			if err := n.injectFault(ctx, definitions[slices.Index(ListFaultNames(), names[index])]); err != nil {
+			if err := n.injectFault(ctx, known[slices.IndexFunc(known, func(d definition) bool { return d.name == names[index] })]); err != nil {
 				return err
 			}
 		}
