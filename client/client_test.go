@@ -238,7 +238,7 @@ func TestPlacementOperations(t *testing.T) {
 	var progress client.Progress
 	requireFinished := func(err error) {
 		t.Helper()
-		if err != nil || progress != (client.Progress{fragmentCount, fragmentCount, byteCount, byteCount}) {
+		if err != nil || progress != (client.Progress{fragmentCount, fragmentCount, byteCount, byteCount, 0}) {
 			t.Fatalf("got final progress %+v and error %v", progress, err)
 		}
 	}

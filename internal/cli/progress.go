@@ -47,10 +47,18 @@ func runWithProgress(command *cobra.Command, outcome string, operation func(repo
 	}
 	seconds := time.Since(start).Seconds()
 	if hasJSONFlag(command) {
-		return printJSON(command.OutOrStdout(), map[string]any{"fragments": latest.TotalFragments, "bytes": latest.TotalBytes, "seconds": seconds})
+		totals := map[string]any{"fragments": latest.TotalFragments, "bytes": latest.TotalBytes, "seconds": seconds}
+		if latest.SkippedSealedTrees > 0 {
+			totals["skipped_sealed_trees"] = latest.SkippedSealedTrees
+		}
+		return printJSON(command.OutOrStdout(), totals)
 	}
 	if latest.TotalFragments > 0 {
 		outcome += fmt.Sprintf(" (%s, %s, %.1f s)", english.Plural(int(latest.TotalFragments), "fragment", ""), humanize.IBytes(latest.TotalBytes), seconds)
+	}
+	if latest.SkippedSealedTrees > 0 {
+		outcome += fmt.Sprintf(`, except for %s at other sites. Sealed trees do not move; "roamfs seal --copy-at" copies them`,
+			english.Plural(int(latest.SkippedSealedTrees), "sealed tree", ""))
 	}
 	fmt.Fprintln(command.ErrOrStderr(), outcome)
 	return nil

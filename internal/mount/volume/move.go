@@ -46,7 +46,7 @@ func (volume *Volume) MoveTree(ctx context.Context, subtree Subtree, site uint32
 }
 
 func (volume *Volume) movePermittedTree(ctx context.Context, subtree Subtree, site uint32, wait bool) error {
-	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}}
+	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}, destinationSite: site}
 	spaceCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	space := volume.startSpaceCheck(spaceCtx, subtree, site)

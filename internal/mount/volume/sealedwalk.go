@@ -21,6 +21,9 @@ func checkMovable(subtree Subtree) error {
 // processSealed passes ids and the nodes below them to walk.visitSealed, with the grant of their root.
 func (walk *walk) processSealed(ctx context.Context, root *pb.Grant, ids ...uint64) error {
 	if walk.visitSealed == nil {
+		if walk.destinationSite != 0 && root.OwnerSite != walk.destinationSite {
+			walk.countSkippedTree(root.Inode.Id)
+		}
 		return nil
 	}
 	tree, err := walk.volume.loadTree(ctx, root.Inode.Id)
@@ -59,4 +62,15 @@ func addSealedBytes(bytesBySite map[uint32]uint64, grant *pb.Grant, seal *pb.Sea
 	for _, site := range fragment.ListSites(seal.GetCompleteSites()) {
 		bytesBySite[site] += sum
 	}
+}
+
+// countSkippedTree counts root once in all passes.
+func (walk *walk) countSkippedTree(root uint64) {
+	walk.mutex.Lock()
+	if !walk.visited[root] {
+		walk.visited[root] = true
+		walk.progress.SkippedSealedTrees++
+	}
+	walk.mutex.Unlock()
+	walk.markDone(0, 0)
 }

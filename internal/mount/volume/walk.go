@@ -37,6 +37,8 @@ type Subtree struct {
 // Progress is the state of a subtree operation. The totals grow while the subtree is walked.
 type Progress struct {
 	DoneFragments, TotalFragments, DoneBytes, TotalBytes uint64
+	// SkippedSealedTrees counts the sealed trees that a move has left at other sites than its destination.
+	SkippedSealedTrees uint64
 }
 
 // Add returns the sum of two operations' progress.
@@ -44,6 +46,7 @@ func (progress Progress) Add(other Progress) Progress {
 	return Progress{
 		progress.DoneFragments + other.DoneFragments, progress.TotalFragments + other.TotalFragments,
 		progress.DoneBytes + other.DoneBytes, progress.TotalBytes + other.TotalBytes,
+		progress.SkippedSealedTrees + other.SkippedSealedTrees,
 	}
 }
 
@@ -62,6 +65,8 @@ type walk struct {
 	visit func(ctx context.Context, grants []*pb.Grant) error
 	// visitSealed is visit for one node of a sealed tree. If it is nil, the walk skips those trees.
 	visitSealed func(ctx context.Context, node *pb.Grant, seal *pb.Seal) error
+	// destinationSite is that of a move, or 0.
+	destinationSite uint32
 	// visitListing, if not nil, gets the entries of each directory before they are inspected.
 	visitListing func(directory uint64, entries []*pb.Entry)
 	// skipUnreachable, if not nil, gets each fragment that is refused with EHOSTUNREACH, and the walk goes on.

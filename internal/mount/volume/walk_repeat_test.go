@@ -93,3 +93,18 @@ func TestWalkFailsOnlyIfRenamesCanHideAFile(t *testing.T) {
 		}
 	}
 }
+
+func TestMoveCountsSealedTreesAtOtherSites(t *testing.T) {
+	_, near, far := startTwoSites(t)
+	ctx, library := t.Context(), near.makeDirectory("library")
+	version, err := near.MakeNode(ctx, nil, library, "v012", syscall.S_IFDIR|0o755, 0)
+	requireErrno(t, err, 0)
+	requireErrno(t, near.Seal(ctx, nil, SealRequest{Source: version.Attributes, Target: Name{library, "v012"}}), 0)
+	for site, expectedCount := range map[uint32]uint64{1: 0, 2: 1} {
+		var progress Progress
+		requireErrno(t, far.MoveTree(ctx, Subtree{Root: library, Report: func(current Progress) { progress = current }}, site, true), 0)
+		if progress.SkippedSealedTrees != expectedCount {
+			t.Errorf("the move to site %d reports %+v, expected %d skipped sealed trees", site, progress, expectedCount)
+		}
+	}
+}

@@ -33,7 +33,8 @@ func (client *Client) checkRemoval(ctx context.Context, siteMask uint32) error {
 		sites := client.GetStatus(ctx).Sites
 		for _, site := range sites {
 			if isListed(site.Number) && site.IsReachable {
-				return fmt.Errorf("site %q is still reachable, and its removal would lose all that it owns: move its files away and stop its nodes first", site.Name)
+				return fmt.Errorf("site %q is still reachable, and its removal would lose all that it owns: "+
+					"move its files away, copy its sealed trees with \"seal --copy-at\", and stop its nodes first", site.Name)
 			}
 			if !isListed(site.Number) && !site.IsReachable {
 				return fmt.Errorf("site %q must take part and does not answer: repair it, or name it too if it is lost: %s", site.Name, site.Error)
