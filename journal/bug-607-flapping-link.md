@@ -34,4 +34,4 @@ A deadline for each system call was not built. The kernel sends one call as seve
   over 1.8 s of a working link. Only refusing calls on a working link would avoid that.
 - Reads of extents wait in the gateway, which counts each outage alone. Adding them up there would also have to interrupt the transfers of an open session. That was not built.
 
-`known/late_refusal_after_short_outages` shows both, and is an expected failure.
+`known/late_refusal_after_short_outages` is an expected failure. Its rename was refused after 7.4 s. Its read took 5.5 s in one run, and 4.2 s in another.

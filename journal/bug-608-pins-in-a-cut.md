@@ -28,3 +28,24 @@ For a rename, [path-pins.md](path-pins.md) shows that no fix exists. For `chmod`
 have to refuse `stat`, with the effects above, and needs a mount that runs as root.
 
 `test/bugs/known/pinned_directory_has_stale_attributes.py` and `cut_in_ancestor_change_takes_path.py` therefore still fail.
+
+## A second look: why no design has both
+
+In a cut, a remote ancestor has three desirable properties: (1) its owner keeps changing its entries, (2) `stat` of it succeeds at the cut-off site, (3) that `stat` is current. The cut-off site receives the same messages whether
+or not the owner has made a change, so it gives the same answer in both cases, and (1) and (2) exclude (3). Each way to give one up:
+
+| Give up | Result |
+|---|---|
+| (1) | Nobody can create a name in `/` while any site is cut off. |
+| (2) | Tried above. `sqlite3`, `git` and `rsync` fail in the site's own directories. Their `lstat` of an ancestor is the same system call as a user's. Refusing only `fstat` would make the script pass and change nothing else. |
+| The times of (1): the owner defers the new `mtime` and link count until the heal | Not built. All sites would agree, but on a wrong value, at the five sites that are not cut off too. Programs that cache a listing by its `mtime`, as Python's importer does, would miss new files. |
+
+The test of contended renames cannot return to one probe for a whole series. That reuse is exactly what let a one-way cut between two changes take the path.
+
+## Another case: a site's own directory cannot pass a remote ancestor
+
+**Found by** the independent tester of the core (a model). In a cut, tokyo cannot move its directory from `show/sequence/shot/` to `show/trash/`, which it both owns, if vancouver owns `sequence/`. The rename locks the parent link of each
+directory below the common ancestor at its owner, which rules out cycles.
+
+The pin has that link, and could replace the lock if it were checked after the moved directory is locked: of the renames that would form a cycle, each would then have to check before the next one's revocation, which is impossible.
+But a directory in the coordinator's own shard has no lock before the final log entry, and a mistake here detaches a subtree. It was not built. `history/own_directory_rename_refused_in_cut` is an expected failure.

@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""With no fault, one call on a file that six mounts at three sites keep writing takes over 10 s (G28).
+
+Each of them writes 2 MiB at a time, so it takes a turn for the write lease. One sendfile of 512 KiB into the file
+reaches the mount as several writes, and each waits for all those turns. With --control, the other mounts write their own files.
+"""
+import multiprocessing, os, time
+from pathlib import Path
+from history_common import MIB, get_content, report_result, run_reproduction
+
+MAX_CALL_SECONDS, LOAD_SECONDS, CALL_LENGTH = 10, 25, 512 << 10
+
+
+def write_until(path, deadline):
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
+    while time.monotonic() < deadline:
+        os.pwrite(descriptor, get_content(1, 2 * MIB), 0)
+        time.sleep(0.02)
+    os.close(descriptor)
+
+
+def check_promise(simulation, is_control):
+    directory = Path(simulation.get_mount_point("vancouver-1"), "shot")
+    directory.mkdir(), (directory / "cache").write_bytes(get_content(2, 4 * MIB))
+    simulation.run_roamfs("hold", directory, "--at", "vancouver").check_returncode()
+    deadline = time.monotonic() + LOAD_SECONDS
+    writers = [multiprocessing.Process(target=write_until, args=(f"{simulation.get_mount_point(mount)}/shot/{mount if is_control else 'cache'}", deadline))
+               for mount in simulation.mounts]
+    for writer in writers:
+        writer.start()
+    source, destination = os.memfd_create("source"), os.open(f"{simulation.get_mount_point('tokyo-2')}/shot/cache", os.O_WRONLY)
+    os.write(source, get_content(3, CALL_LENGTH))
+    time.sleep(3)
+    start_time = time.monotonic()
+    byte_count = os.sendfile(destination, source, 0, CALL_LENGTH)
+    duration = time.monotonic() - start_time
+    os.close(destination)
+    for writer in writers:
+        writer.join()
+    return report_result(f"one sendfile of {byte_count} bytes took {duration:.1f} s; at most {MAX_CALL_SECONDS} s", duration <= MAX_CALL_SECONDS, True)
+
+
+run_reproduction(check_promise, rtt_ms=150, shard_count=2)
