@@ -28,7 +28,7 @@ A node that kept running in isolation passed its admission to two peers that ret
 old version of a file, and did not recover when the current disks returned (`operator/isolated_node_vouches_for_copies`, 3 of 3 checks failed).
 Such a node cannot tell whether its silent peers have stopped or served on, so its word proves nothing. Now:
 
-- A node takes an admission that is older than its process only if a majority has current disks. Otherwise it counts only confirmations that other sites have given since it started.
+- A node takes an admission that is older than its process only from a majority of admitted nodes. Otherwise it counts only confirmations that other sites have given since it started.
 - Until it is admitted, it neither votes nor acknowledges in a shard, so the admitted node has no majority.
 - The admitted node withdraws its admission when it sees such a majority, and reports to other sites only as a query.
 

@@ -488,6 +488,9 @@ type RaftPeerRecord struct {
 	Generation  uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// has_missed_restore means that this node has started from a copy, and has not agreed with the peer since.
 	HasMissedRestore bool `protobuf:"varint,5,opt,name=has_missed_restore,json=hasMissedRestore,proto3" json:"has_missed_restore,omitempty"`
+	// The last state of this incarnation that the peer has reported while it was admitted.
+	ServedRunId      uint64 `protobuf:"fixed64,6,opt,name=served_run_id,json=servedRunId,proto3" json:"served_run_id,omitempty"`
+	ServedGeneration uint64 `protobuf:"varint,7,opt,name=served_generation,json=servedGeneration,proto3" json:"served_generation,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -555,6 +558,20 @@ func (x *RaftPeerRecord) GetHasMissedRestore() bool {
 		return x.HasMissedRestore
 	}
 	return false
+}
+
+func (x *RaftPeerRecord) GetServedRunId() uint64 {
+	if x != nil {
+		return x.ServedRunId
+	}
+	return 0
+}
+
+func (x *RaftPeerRecord) GetServedGeneration() uint64 {
+	if x != nil {
+		return x.ServedGeneration
+	}
+	return 0
 }
 
 // RaftRun is one start of a node that has written to its disk, from the batch after start_generation on.
@@ -1158,6 +1175,8 @@ type RaftEnvelope struct {
 	StartGeneration uint64 `protobuf:"varint,4,opt,name=start_generation,json=startGeneration,proto3" json:"start_generation,omitempty"`
 	Generation      uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	SiteFingerprint uint64 `protobuf:"fixed64,6,opt,name=site_fingerprint,json=siteFingerprint,proto3" json:"site_fingerprint,omitempty"`
+	// is_admitted means that the sender's witness file follows its disk.
+	IsAdmitted bool `protobuf:"varint,18,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
 	// needs_verdict asks for a verdict on the identity of the sender.
 	NeedsVerdict bool         `protobuf:"varint,7,opt,name=needs_verdict,json=needsVerdict,proto3" json:"needs_verdict,omitempty"`
 	Verdict      *RaftVerdict `protobuf:"bytes,8,opt,name=verdict,proto3" json:"verdict,omitempty"`
@@ -1248,6 +1267,13 @@ func (x *RaftEnvelope) GetSiteFingerprint() uint64 {
 		return x.SiteFingerprint
 	}
 	return 0
+}
+
+func (x *RaftEnvelope) GetIsAdmitted() bool {
+	if x != nil {
+		return x.IsAdmitted
+	}
+	return false
 }
 
 func (x *RaftEnvelope) GetNeedsVerdict() bool {
@@ -1345,8 +1371,10 @@ type RaftVerdict struct {
 	// is_disk_suspect and is_disk_emptied are those of the sender's core.DiskAssessment.
 	IsDiskSuspect bool `protobuf:"varint,8,opt,name=is_disk_suspect,json=isDiskSuspect,proto3" json:"is_disk_suspect,omitempty"`
 	IsDiskEmptied bool `protobuf:"varint,9,opt,name=is_disk_emptied,json=isDiskEmptied,proto3" json:"is_disk_emptied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// lacks_served_state means that the disk is outdated by a state that the receiver has served from.
+	LacksServedState bool `protobuf:"varint,10,opt,name=lacks_served_state,json=lacksServedState,proto3" json:"lacks_served_state,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftVerdict) Reset() {
@@ -1438,6 +1466,13 @@ func (x *RaftVerdict) GetIsDiskSuspect() bool {
 func (x *RaftVerdict) GetIsDiskEmptied() bool {
 	if x != nil {
 		return x.IsDiskEmptied
+	}
+	return false
+}
+
+func (x *RaftVerdict) GetLacksServedState() bool {
+	if x != nil {
+		return x.LacksServedState
 	}
 	return false
 }
@@ -1625,7 +1660,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x0etruncated_term\x18\a \x01(\x04R\rtruncatedTerm\x12\x1f\n" +
 	"\vfirst_index\x18\b \x01(\x04R\n" +
 	"firstIndex\x12+\n" +
-	"\aentries\x18\t \x03(\v2\x11.roamfs.RaftEntryR\aentries\"\xab\x01\n" +
+	"\aentries\x18\t \x03(\v2\x11.roamfs.RaftEntryR\aentries\"\xfc\x01\n" +
 	"\x0eRaftPeerRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
@@ -1633,7 +1668,9 @@ const file_multiraft_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12,\n" +
-	"\x12has_missed_restore\x18\x05 \x01(\bR\x10hasMissedRestore\"D\n" +
+	"\x12has_missed_restore\x18\x05 \x01(\bR\x10hasMissedRestore\x12\"\n" +
+	"\rserved_run_id\x18\x06 \x01(\x06R\vservedRunId\x12+\n" +
+	"\x11served_generation\x18\a \x01(\x04R\x10servedGeneration\"D\n" +
 	"\aRaftRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
 	"\x10start_generation\x18\x02 \x01(\x04R\x0fstartGeneration\"\xd0\x01\n" +
@@ -1688,7 +1725,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\vlast_change\x18\x03 \x01(\v2\x1a.roamfs.RaftCommittedEntryR\n" +
 	"lastChange\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\x93\x06\n" +
+	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\xb4\x06\n" +
 	"\fRaftEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
@@ -1697,7 +1734,9 @@ const file_multiraft_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x12)\n" +
-	"\x10site_fingerprint\x18\x06 \x01(\x06R\x0fsiteFingerprint\x12#\n" +
+	"\x10site_fingerprint\x18\x06 \x01(\x06R\x0fsiteFingerprint\x12\x1f\n" +
+	"\vis_admitted\x18\x12 \x01(\bR\n" +
+	"isAdmitted\x12#\n" +
 	"\rneeds_verdict\x18\a \x01(\bR\fneedsVerdict\x12-\n" +
 	"\averdict\x18\b \x01(\v2\x13.roamfs.RaftVerdictR\averdict\x12!\n" +
 	"\frequest_time\x18\x10 \x01(\x03R\vrequestTime\x12#\n" +
@@ -1711,7 +1750,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x11heartbeat_replies\x18\v \x03(\v2\x1a.roamfs.RaftHeartbeatReplyR\x10heartbeatReplies\x12J\n" +
 	"\x12membership_queries\x18\f \x03(\v2\x1b.roamfs.RaftMembershipQueryR\x11membershipQueries\x12K\n" +
 	"\x12membership_notices\x18\r \x03(\v2\x1c.roamfs.RaftMembershipNoticeR\x11membershipNotices\x12,\n" +
-	"\x06health\x18\x0e \x01(\v2\x14.roamfs.HealthReportR\x06health\"\xbb\x02\n" +
+	"\x06health\x18\x0e \x01(\v2\x14.roamfs.HealthReportR\x06health\"\xe9\x02\n" +
 	"\vRaftVerdict\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1f\n" +
 	"\vis_outdated\x18\x02 \x01(\bR\n" +
@@ -1724,7 +1763,9 @@ const file_multiraft_proto_rawDesc = "" +
 	"\n" +
 	"led_groups\x18\a \x03(\rR\tledGroups\x12&\n" +
 	"\x0fis_disk_suspect\x18\b \x01(\bR\risDiskSuspect\x12&\n" +
-	"\x0fis_disk_emptied\x18\t \x01(\bR\risDiskEmptied\"\xaf\x01\n" +
+	"\x0fis_disk_emptied\x18\t \x01(\bR\risDiskEmptied\x12,\n" +
+	"\x12lacks_served_state\x18\n" +
+	" \x01(\bR\x10lacksServedState\"\xaf\x01\n" +
 	"\x13RaftSnapshotRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12.\n" +

@@ -170,6 +170,8 @@ func (m *RaftPeerRecord) CloneVT() *RaftPeerRecord {
 	r.RunId = m.RunId
 	r.Generation = m.Generation
 	r.HasMissedRestore = m.HasMissedRestore
+	r.ServedRunId = m.ServedRunId
+	r.ServedGeneration = m.ServedGeneration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -366,6 +368,7 @@ func (m *RaftEnvelope) CloneVT() *RaftEnvelope {
 	r.StartGeneration = m.StartGeneration
 	r.Generation = m.Generation
 	r.SiteFingerprint = m.SiteFingerprint
+	r.IsAdmitted = m.IsAdmitted
 	r.NeedsVerdict = m.NeedsVerdict
 	r.Verdict = m.Verdict.CloneVT()
 	r.RequestTime = m.RequestTime
@@ -436,6 +439,7 @@ func (m *RaftVerdict) CloneVT() *RaftVerdict {
 	r.IsServing = m.IsServing
 	r.IsDiskSuspect = m.IsDiskSuspect
 	r.IsDiskEmptied = m.IsDiskEmptied
+	r.LacksServedState = m.LacksServedState
 	if rhs := m.VoterGroups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -924,6 +928,17 @@ func (m *RaftPeerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ServedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedGeneration))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.ServedRunId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ServedRunId))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.HasMissedRestore {
 		i--
@@ -1470,6 +1485,18 @@ func (m *RaftEnvelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAdmitted {
+		i--
+		if m.IsAdmitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Runs) > 0 {
 		for iNdEx := len(m.Runs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Runs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1651,6 +1678,16 @@ func (m *RaftVerdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksServedState {
+		i--
+		if m.LacksServedState {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IsDiskEmptied {
 		i--
@@ -2047,6 +2084,12 @@ func (m *RaftPeerRecord) SizeVT() (n int) {
 	if m.HasMissedRestore {
 		n += 2
 	}
+	if m.ServedRunId != 0 {
+		n += 9
+	}
+	if m.ServedGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServedGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2329,6 +2372,9 @@ func (m *RaftEnvelope) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsAdmitted {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2372,6 +2418,9 @@ func (m *RaftVerdict) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsDiskEmptied {
+		n += 2
+	}
+	if m.LacksServedState {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3463,6 +3512,35 @@ func (m *RaftPeerRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMissedRestore = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServedRunId", wireType)
+			}
+			m.ServedRunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServedRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServedGeneration", wireType)
+			}
+			m.ServedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5115,6 +5193,26 @@ func (m *RaftEnvelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAdmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAdmitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5446,6 +5544,26 @@ func (m *RaftVerdict) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskEmptied = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksServedState", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksServedState = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6786,6 +6904,35 @@ func (m *RaftPeerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasMissedRestore = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServedRunId", wireType)
+			}
+			m.ServedRunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServedRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServedGeneration", wireType)
+			}
+			m.ServedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8435,6 +8582,26 @@ func (m *RaftEnvelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAdmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAdmitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8766,6 +8933,26 @@ func (m *RaftVerdict) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDiskEmptied = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksServedState", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksServedState = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -137,14 +137,16 @@ func (admission *siteAdmission) withdrawIfOutvoted() {
 	}
 }
 
-// mayInherit reports whether a peer is admitted, and a majority can prove that it has served from no other disks since.
+// mayInherit reports whether a majority without this node is admitted. This node's own disk must not complete that
+// majority: it may have been reverted with its witness file, which only another site can then tell.
 func (admission *siteAdmission) mayInherit() bool {
-	for number, peer := range admission.node.announcer.getPeers() {
-		if peer.isAgreed && number != admission.node.number && peer.update.Admission.GetIsAdmitted() {
-			return !admission.isAccepted.Load() && admission.getSiteDiskState() == pb.DiskState_DISK_STATE_CURRENT
+	peers := admission.node.announcer.getPeers()
+	return !admission.isAccepted.Load() && admission.findMajorityState(func(number uint32) pb.DiskState {
+		if peer := peers[number]; peer.isAgreed && number != admission.node.number && peer.update.Admission.GetIsAdmitted() {
+			return pb.DiskState_DISK_STATE_CURRENT
 		}
-	}
-	return false
+		return pb.DiskState_DISK_STATE_UNPROVEN
+	}) == pb.DiskState_DISK_STATE_CURRENT
 }
 
 func (admission *siteAdmission) inheritAdmission() {
@@ -218,10 +220,14 @@ func (admission *siteAdmission) acceptDisk() {
 }
 
 func (admission *siteAdmission) runLoop(ctx context.Context) {
-	node, hasWarned := admission.node, false
+	node, hasWarned, siteState := admission.node, false, pb.DiskState_DISK_STATE_UNPROVEN
 	defer admission.election.lookups.Wait()
 	for ctx.Err() == nil {
 		delay := originRenewalInterval
+		if state := admission.getSiteDiskState(); state != siteState {
+			siteState = state
+			admission.restartWait() // Other sites can be asked only since a majority has agreed.
+		}
 		admission.election.updateRequirement(ctx)
 		switch state := admission.state.Load(); {
 		case state.ObjectingSites != 0:

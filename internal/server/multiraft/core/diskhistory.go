@@ -46,7 +46,7 @@ func appendRun(runs []*pb.RaftRun, id, startGeneration uint64) []*pb.RaftRun {
 
 // DiskAssessment is what a node knows about its disk without its peers. The zero value says nothing.
 type DiskAssessment struct {
-	// IsCurrent means that the node has served from no other disk since this one. No peer can overrule that.
+	// IsCurrent means that the node has served from no other disk since this one. Only a peer that has seen it serve from a later state overrules that.
 	IsCurrent bool
 	// IsSuspect means that the disk is a copy, or IsBehind.
 	IsSuspect bool

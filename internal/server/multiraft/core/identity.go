@@ -145,7 +145,9 @@ func (node *Node) obeysObjection(remote *peer) bool {
 	own := &node.identity
 	// The peer remembers a history that this disk has served in place of.
 	hasMissedRestore := remote.hasMissedRestore && !own.disk.IsSuspect || own.hasServed && remote.record.Incarnation == emptyIncarnation
-	return remote.objectingIncarnation != 0 && !own.disk.IsCurrent && !hasMissedRestore
+	// A witness file that lacks a state which this node has served from was reverted with the disk.
+	isCurrent := own.disk.IsCurrent && (!remote.lacksServedState || remote.record.Incarnation == emptyIncarnation)
+	return remote.objectingIncarnation != 0 && !isCurrent && !hasMissedRestore
 }
 
 func (node *Node) listMissingVerdicts() (missing []uint32) {
@@ -311,7 +313,7 @@ func (node *Node) renewIdentity() {
 	seenIncarnation := own.incarnation
 	for _, remote := range node.peers {
 		seenIncarnation = max(seenIncarnation, remote.verdict.GetIncarnation())
-		remote.record, remote.agreement = DiskPosition{}, agreement{}
+		remote.record, remote.servedRecord, remote.agreement = DiskPosition{}, DiskPosition{}, agreement{}
 		remote.isRecordChanged, remote.hasMissedRestore = true, false
 	}
 	counter := seenIncarnation>>incarnationCounterShift + 1

@@ -19,8 +19,9 @@ type peer struct {
 
 	// record is the newest state of its disk that the peer has reported. Only a descendant replaces it.
 	record           DiskPosition
-	hasMissedRestore bool // is that of pb.RaftPeerRecord
-	isRecordChanged  bool // the log has an older copy
+	servedRecord     DiskPosition // is the newest record from a time when the peer was admitted
+	hasMissedRestore bool         // is that of pb.RaftPeerRecord
+	isRecordChanged  bool         // the log has an older copy
 
 	agreement
 	lastSend  clock.Instant
@@ -93,7 +94,7 @@ func (node *Node) sendEnvelope(remote *peer, lane Lane) {
 	}
 	remote.lastSend = node.now
 	node.identity.addIdentity(envelope)
-	envelope.AcceptedRunId = remote.acceptedRunID
+	envelope.AcceptedRunId, envelope.IsAdmitted = remote.acceptedRunID, node.config.IsSiteAdmitted()
 	node.environment.Network.Send(remote.node, lane, envelope)
 }
 

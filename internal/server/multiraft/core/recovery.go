@@ -99,6 +99,7 @@ func (recovery *Recovery) restoreNode(node *Node) error {
 	for _, record := range recovery.peers {
 		remote := node.getPeer(record.Node)
 		remote.record, remote.hasMissedRestore = DiskPosition{record.Incarnation, record.RunId, record.Generation}, record.HasMissedRestore
+		remote.servedRecord = DiskPosition{record.Incarnation, record.ServedRunId, record.ServedGeneration}
 	}
 	if node.identity.isInconsistent {
 		node.config.Logger.Warn("the Raft log and the state database are from different times; the node discards its replicas")

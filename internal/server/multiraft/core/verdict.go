@@ -29,6 +29,8 @@ type agreement struct {
 	// objectingIncarnation is not 0 once the peer has found this node's disk outdated. If this node obeys that, only the
 	// replacement of that incarnation withdraws it: a restart may just have made the peer forget.
 	objectingIncarnation uint64
+	// lacksServedState is that of the verdicts with this objection.
+	lacksServedState bool
 }
 
 func (remote *peer) isAgreed() bool {
@@ -99,12 +101,16 @@ func (node *Node) recordPeer(remote *peer, envelope *pb.RaftEnvelope) {
 	}
 	if envelope.Incarnation > remote.record.Incarnation {
 		remote.record = DiskPosition{Incarnation: envelope.Incarnation}
+		remote.servedRecord = remote.record
 		remote.isRecordChanged, node.writer.needsBatch = true, true
 	}
 	// A run is part of its disk's history only once it has written.
 	if envelope.Incarnation == remote.record.Incarnation && envelope.Generation > max(remote.record.Generation, envelope.StartGeneration) {
 		remote.record.RunID, remote.record.Generation = envelope.RunId, envelope.Generation
 		remote.isRecordChanged, remote.hasMissedRestore = true, false
+		if envelope.IsAdmitted {
+			remote.servedRecord = remote.record
+		}
 	}
 }
 
@@ -130,6 +136,8 @@ func (node *Node) sendVerdict(remote *peer, request *pb.RaftEnvelope, isAccepted
 		RunId: request.RunId, RequestTime: request.RequestTime, IsOutdated: !isAccepted, Incarnation: remote.record.Incarnation,
 		IsServing: node.isServing(), IsDiskSuspect: node.identity.disk.IsSuspect || remote.hasMissedRestore, IsDiskEmptied: node.identity.disk.IsEmptied,
 	}
+	history := DiskHistory{request.Incarnation, request.Generation, request.Runs}
+	verdict.LacksServedState = !isAccepted && remote.servedRecord.Generation != 0 && !history.ContainsPosition(remote.servedRecord)
 	for local := range node.iterateReplicas {
 		if slices.Contains(listVoterNodes(local.group.state.Membership), remote.node) {
 			verdict.VoterGroups = append(verdict.VoterGroups, local.group.number)
@@ -186,6 +194,7 @@ func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAcce
 		if remote.objectingIncarnation == 0 && own.incarnation != emptyIncarnation {
 			node.config.Logger.Warn("a peer has seen a state that this node's disk lacks", "peer", remote.node, "generation", own.generation)
 		}
+		remote.lacksServedState = verdict.LacksServedState || remote.lacksServedState && remote.objectingIncarnation != 0
 		remote.objectingIncarnation = max(envelope.Incarnation, founderIncarnation)
 	} else if envelope.Incarnation > remote.objectingIncarnation {
 		remote.objectingIncarnation = 0
