@@ -130,22 +130,18 @@ func samplePages(read *history.Operation, suspectBlock int64) (parts []*history.
 	return parts
 }
 
-// isReadOfStoppedMount reports whether operation may have taken its pages or its end of file from the
-// cache of a mount whose process was paused or dead. The kernel sends no request for those and has no
-// timeout for them, so no mount can keep them current. A mount that is only cut off must drop them.
+// isReadOfStoppedMount reports whether operation may have taken a page or its end of file from the cache of a paused mount
+// without a mapping. The watchdog cannot drop a page whose request the mount had received before its pause (bug 311).
 func (c *checker) isReadOfStoppedMount(operation *history.Operation) bool {
 	// fuse_direct_IO returns 0 without a request if the offset is past the cached size.
 	isCachedEnd := (operation.Method == history.MethodAIO || operation.Method == history.MethodIOUring) &&
 		operation.Class != history.ClassSlots && len(operation.Runs) == 0 && operation.IsSuccessful()
-	if operation.Kind != history.KindRead || !operation.Method.UsesPageCache() && !isCachedEnd {
+	if operation.Kind != history.KindRead || operation.Method.IsMapping() || !operation.Method.UsesPageCache() && !isCachedEnd {
 		return false
 	}
 	return slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
-		if fault.StartNs > operation.ReturnNs || !slices.Contains(fault.Targets, operation.Mount) {
-			return false
-		}
-		return fault.Kind == history.FaultMountPause && operation.CallNs < fault.EndNs+int64(resumeLimit) ||
-			fault.Kind == history.FaultMountKill && c.getOpenTime(operation) < fault.EndNs
+		return fault.Kind == history.FaultMountPause && slices.Contains(fault.Targets, operation.Mount) &&
+			fault.StartNs <= operation.ReturnNs && operation.CallNs < fault.EndNs+int64(resumeLimit)
 	})
 }
 
