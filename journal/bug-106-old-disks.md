@@ -53,6 +53,9 @@ because saved data has to survive a restart and a site has to work in a cut. So 
 `operator/reverted_site_without_witness_serves` runs B on Linux 7.3 and reads the old version; with the witness files left alone, the read is refused. A reverted machine whose only informed
 peer is down is the same argument for one shard, where A is a power loss that one node does not survive.
 
+The argument does not cover the last second before a stop, in which other sites answer but have not recorded the state. A final report at SIGTERM could close that for clean stops; I have not tried it.
+For a crash it would take a round trip per save. [Bug 118](bug-118-reverted-machine-outvotes.md) was a case in which a witness answered and was ignored.
+
 ### Why a site that reboots in a complete cut waits
 
 Replace the restart in A by a power loss, and the revert in B by one of the machines' disks alone. Both have a new boot ID, the original `origin` inodes, and witness files that match, so the same

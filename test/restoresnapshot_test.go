@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -46,4 +47,29 @@ func TestRestoreAddsOnlyMissingNames(t *testing.T) {
 		}
 	}
 	cluster.RequireCleanAudit("tokyo-1")
+}
+
+func TestOwnerRestoresReadOnlyDirectories(t *testing.T) {
+	cluster := startRecoveryCluster(t, 1)
+	getPath := func(path string) string { return cluster.GetPath("tokyo-1", path) }
+	writeRecoveryFiles(t, cluster, "tokyo-1", "home/work/lost/small", "home/work/kept/inner/small")
+	owner := cmp.Or(os.Geteuid(), 1000)
+	harness.RequireNoError(t, filepath.WalkDir(getPath("home"), func(path string, _ os.DirEntry, err error) error { return errors.Join(err, os.Chown(path, owner, -1)) }))
+	harness.RequireNoError(t, errors.Join(os.Chmod(getPath("home/work/lost"), 0o555), os.Chmod(getPath("home/work/kept/inner"), 0o555)))
+	cluster.RunCommand("seal", getPath("home/work"), "--as", getPath("home/snapshot"))
+	harness.RequireNoError(t, errors.Join(os.Chmod(getPath("home/work/lost"), 0o755), os.RemoveAll(getPath("home/work/lost"))))
+
+	harness.RequireNoError(t, os.Chmod(string(cluster.Directory), 0o755))
+	command := exec.CommandContext(t.Context(), string(harness.Program), "restore", getPath("home/snapshot"), getPath("home/work"))
+	if os.Geteuid() == 0 {
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(owner), Gid: uint32(owner)}}
+	}
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("the restore failed with %v: %s", err, output)
+	}
+	harness.RequireNoError(t, checkRecoveryFiles(cluster, "tokyo-1", "home/work/lost/small"))
+	names, globErr := filepath.Glob(getPath("home/work/*"))
+	if info, err := os.Stat(getPath("home/work/lost")); err != nil || globErr != nil || info.Mode().Perm() != 0o555 || len(names) != 2 {
+		t.Errorf("the restored directory has %v and error %v, and its parent has %q; expected mode 0555 and two names", info, err, names)
+	}
 }

@@ -14,7 +14,10 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/control"
 )
 
-const stagingPrefix = ".roamfs-restore-"
+const (
+	stagingPrefix  = ".roamfs-restore-"
+	stagedTreeName = "tree"
+)
 
 func newRestoreCommand() *cobra.Command {
 	return &cobra.Command{
@@ -34,21 +37,28 @@ works in a directory ` + stagingPrefix + `* in or beside DIRECTORY, which you mu
 }
 
 func restoreSnapshot(command *cobra.Command, snapshotPath, targetPath string) (err error) {
-	ctx, stagingParent := command.Context(), targetPath
-	target, err := os.OpenFile(targetPath, os.O_RDONLY|unix.O_DIRECTORY, 0)
-	if errors.Is(err, os.ErrNotExist) && targetPath != "" {
-		stagingParent = filepath.Dir(filepath.Clean(targetPath))
-	} else if err != nil {
-		return err
-	} else {
-		defer target.Close()
+	ctx := command.Context()
+	// parent gets the staging directory. It is the target, unless that is absent.
+	parent, err := os.OpenFile(targetPath, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	isAbsent := errors.Is(err, os.ErrNotExist) && targetPath != ""
+	if isAbsent {
+		parent, err = os.OpenFile(filepath.Dir(filepath.Clean(targetPath)), os.O_RDONLY|unix.O_DIRECTORY, 0)
 	}
-	stagingPath, err := os.MkdirTemp(stagingParent, stagingPrefix)
 	if err != nil {
 		return err
 	}
-	treePath := filepath.Join(stagingPath, "tree")
+	defer parent.Close()
+	stagingPath, err := os.MkdirTemp(parent.Name(), stagingPrefix)
+	if err != nil {
+		return err
+	}
+	treePath := filepath.Join(stagingPath, stagedTreeName)
 	defer func() { err = errors.Join(err, removeStaging(context.WithoutCancel(ctx), treePath)) }()
+	staging, err := openDirectoryAt(parent, filepath.Base(stagingPath))
+	if err != nil {
+		return err
+	}
+	defer staging.Close()
 	if err := cloneTree(command, snapshotPath, treePath); err != nil {
 		return err
 	}
@@ -57,17 +67,16 @@ func restoreSnapshot(command *cobra.Command, snapshotPath, targetPath string) (e
 		restoredCount++
 		fmt.Fprintf(command.OutOrStdout(), "restored %q\n", path)
 	}
-	if target != nil {
-		err = addMissingNames(ctx, unix.AT_FDCWD, treePath, target, reportName)
-	} else if err = unix.Renameat2(unix.AT_FDCWD, treePath, unix.AT_FDCWD, targetPath, unix.RENAME_NOREPLACE); err == nil {
+	if isAbsent {
+		if err := moveEntry(staging, stagedTreeName, parent, filepath.Base(targetPath)); err != nil {
+			return fmt.Errorf("restore %q: %w", targetPath, err)
+		}
 		reportName(targetPath)
-	} else {
-		err = fmt.Errorf("restore %q: %w", targetPath, err)
+	} else if err := addMissingNames(ctx, staging, stagedTreeName, parent, reportName); err != nil {
+		return err
 	}
-	if err == nil {
-		fmt.Fprintf(command.ErrOrStderr(), "Restored %s.\n", english.Plural(restoredCount, "name", ""))
-	}
-	return err
+	fmt.Fprintf(command.ErrOrStderr(), "Restored %s.\n", english.Plural(restoredCount, "name", ""))
+	return nil
 }
 
 // cloneTree creates a writable tree at treePath that shares the extents of sourcePath.
@@ -86,25 +95,59 @@ func cloneTree(command *cobra.Command, sourcePath, treePath string) error {
 // removeStaging removes treePath, which may be absent or still sealed, and its parent.
 func removeStaging(ctx context.Context, treePath string) error {
 	_, _ = control.Unseal.Invoke(ctx, treePath, control.UnsealParameters{Remove: true}, nil) // RemoveAll reports a tree that stays sealed.
+	err := os.RemoveAll(filepath.Dir(treePath))
+	if !errors.Is(err, os.ErrPermission) || os.Geteuid() == 0 {
+		return err
+	}
+	// The owner can empty a read-only directory only after a chmod. RemoveAll reports one that has failed.
+	_ = filepath.WalkDir(treePath, func(path string, entry os.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			_ = os.Chmod(path, 0o700)
+		}
+		return nil
+	})
 	return os.RemoveAll(filepath.Dir(treePath))
 }
 
 // openDirectoryAt follows no symbolic link, by which a user could redirect root's restore.
-func openDirectoryAt(parent int, name, path string) (*os.File, error) {
-	descriptor, err := unix.Openat(parent, name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+func openDirectoryAt(parent *os.File, name string) (*os.File, error) {
+	path := filepath.Join(parent.Name(), name)
+	descriptor, err := unix.Openat(int(parent.Fd()), name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, &os.PathError{Op: "open", Path: path, Err: err}
 	}
 	return os.NewFile(uintptr(descriptor), path), nil
 }
 
+// moveEntry replaces nothing. A directory gets another parent only if it is writable, so a read-only one is for that moment.
+func moveEntry(source *os.File, sourceName string, target *os.File, targetName string) error {
+	renameEntry := func() error {
+		return unix.Renameat2(int(source.Fd()), sourceName, int(target.Fd()), targetName, unix.RENAME_NOREPLACE)
+	}
+	err := renameEntry()
+	if !errors.Is(err, unix.EACCES) {
+		return err
+	}
+	moved, openErr := openDirectoryAt(source, sourceName)
+	if openErr != nil {
+		return err
+	}
+	defer moved.Close()
+	info, statErr := moved.Stat()
+	if statErr != nil || moved.Chmod(info.Mode()|0o200) != nil {
+		return err
+	}
+	return errors.Join(renameEntry(), moved.Chmod(info.Mode()))
+}
+
 // addMissingNames moves the entries of the directory sourceName in sourceParent to target, and descends where both have a directory.
-func addMissingNames(ctx context.Context, sourceParent int, sourceName string, target *os.File, reportName func(path string)) error {
-	source, err := openDirectoryAt(sourceParent, sourceName, sourceName)
+func addMissingNames(ctx context.Context, sourceParent *os.File, sourceName string, target *os.File, reportName func(path string)) error {
+	source, err := openDirectoryAt(sourceParent, sourceName)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
+	_ = source.Chmod(0o700) // It stays in the staging directory. A rename reports a lack of permission.
 	entries, err := source.ReadDir(-1)
 	if err != nil {
 		return err
@@ -114,16 +157,16 @@ func addMissingNames(ctx context.Context, sourceParent int, sourceName string, t
 			return err
 		}
 		name, path := entry.Name(), filepath.Join(target.Name(), entry.Name())
-		switch err := unix.Renameat2(int(source.Fd()), name, int(target.Fd()), name, unix.RENAME_NOREPLACE); {
+		switch err := moveEntry(source, name, target, name); {
 		case err == nil:
 			reportName(path)
 		case errors.Is(err, unix.EROFS): // A sealed tree has survived whole.
 		case !errors.Is(err, unix.EEXIST):
 			return fmt.Errorf("restore %q: %w", path, err)
 		case entry.IsDir():
-			child, err := openDirectoryAt(int(target.Fd()), name, path)
+			child, err := openDirectoryAt(target, name)
 			if err == nil {
-				err = errors.Join(addMissingNames(ctx, int(source.Fd()), name, child, reportName), child.Close())
+				err = errors.Join(addMissingNames(ctx, source, name, child, reportName), child.Close())
 			} else if errors.Is(err, unix.ENOTDIR) {
 				err = nil
 			}
