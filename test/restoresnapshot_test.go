@@ -59,7 +59,7 @@ func TestOwnerRestoresReadOnlyDirectories(t *testing.T) {
 	cluster.RunCommand("seal", getPath("home/work"), "--as", getPath("home/snapshot"))
 	harness.RequireNoError(t, errors.Join(os.Chmod(getPath("home/work/lost"), 0o755), os.RemoveAll(getPath("home/work/lost"))))
 
-	harness.RequireNoError(t, os.Chmod(string(cluster.Directory), 0o755))
+	harness.RequireNoError(t, errors.Join(os.Chmod(string(cluster.Directory), 0o755), os.Chmod(filepath.Dir(string(harness.Program)), 0o755)))
 	command := exec.CommandContext(t.Context(), string(harness.Program), "restore", getPath("home/snapshot"), getPath("home/work"))
 	if os.Geteuid() == 0 {
 		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(owner), Gid: uint32(owner)}}

@@ -127,7 +127,8 @@ func TestRevertedMachineAndIsolatedNodeAskTheOtherSite(t *testing.T) {
 		listeners[name], err = net.Listen("tcp", "127.0.0.1:0")
 		requireNoError(t, err)
 	}
-	defer listeners["site1-3"].Close()
+	silent := listeners["site1-3"]
+	defer func() { requireNoError(t, silent.Close()) }()
 	c.StartNode(1)
 	c.StartNode(2)
 	client := admin.NewClient(c.NewEndpoint(pki.Identity{Role: pki.RoleNode, Site: 2, Name: "site2-2", Node: 5}), c.GetConfig(0))
