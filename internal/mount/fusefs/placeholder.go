@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -78,7 +79,10 @@ func (fs *fileSystem) runUnlessBlocked(makeCalls func(mountPoint string) error) 
 	}()
 	for blockedCount, deadline := 0, time.Now().Add(refreshTimeout); time.Now().Before(deadline); {
 		select {
-		case <-done:
+		case err := <-done:
+			if err != nil && !errors.Is(err, syscall.ENOENT) { // The name of a probe is missing.
+				fs.logger.Debug("cannot look a name up in the own mount", "error", err)
+			}
 			return false
 		case <-time.After(blockedPollInterval):
 		}
