@@ -36,3 +36,5 @@ if the mount could not see the thread, as in a container. There it gave up excha
 **Cost.** For an untraceable caller, or for a directory, one thread and one path walk after each series of remote renames in a directory. Not measured. The per-thread retry records and the pause detection are gone.
 
 **Tests:** `TestRenameIsNotTakenForOneOfHardLinks`, `TestStalledRenameOfAnUnknownThreadHasItsEffect`, `TestUnknownThreadUsesFilesThatAnotherMountRenamed`; `guards/container_exchange_has_no_effect`.
+
+**A regression.** The independent tester of this fix (a model) showed that `link` from a placeholder gave `EINVAL`, because LINK names it as a second node ID. It now gets `ESTALE` like other uses (`known/placeholder_fails_calls_after_one_rename`).

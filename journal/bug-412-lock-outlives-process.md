@@ -15,13 +15,16 @@ Only RELEASE ends a `flock` or open file description lock, and `close` does not 
 
 | Gap | Fix |
 |---|---|
-| The kernel withholds RELEASE while a page of the handle is being read. | The holder waits for the file's page reads in progress (`fusefs/closes.go`). |
+| The kernel withholds RELEASE while a page of the handle is being read. | The holder waits for the page reads in progress of each handle that has set a lock and had a FLUSH (`fusefs/closes.go`). |
 | It queues RELEASE behind 256 asynchronous requests. | If there may be such a backlog, the holder opens and closes an internal directory, and waits for that RELEASEDIR, which takes the same queue. |
 | A conflict within one mount asked nobody. | The mount waits for its own closes, and repeats a release that had failed. |
-| After 1.5 s of silence, the lock counted as held. | The request waits for the answer or the fence, and gives `EHOSTUNREACH` after 4 s. |
+| After 1.5 s of silence, the lock counted as held. | The request waits for the answer or the fence. |
 
-The wait was part of the lock mutation, during which a mount holds the file's lock mutex. A RELEASE needs that mutex, so two mounts could wait for each other until the timeout. With a longer timeout that
-would have become a refusal. A request that has met a conflict now waits in a separate query, as `F_GETLK` does, and then tries once more.
+The wait was part of the lock mutation, during which a mount holds the file's lock mutex. A RELEASE needs that mutex, so two mounts could wait for each other until the timeout. Without a timeout that
+would be a deadlock. A request that has met a conflict now waits in a separate query, as `F_GETLK` does, and then tries once more.
+
+**A regression.** At first the holder waited for all page reads of the file, and the request was refused after 4 s. The independent tester of this fix (a model) got that refusal from a live holder that read a mapping
+over a slow link (`known/lock_request_waits_for_page_read`, `TestWaitForClosesIgnoresTheReadsOfAnOpenHandle`).
 
 **Rejected.** A higher `max_background` only moves the limit, and the kernel caps it for other users than root.
 

@@ -52,6 +52,8 @@ func TestRootIsUnprivilegedUnderRootSquash(t *testing.T) {
 	} {
 		expectOutput(t, squashed.newShellCommand(0, nil, script), true, expected)
 	}
+	expectOutput(t, squashed.newShellCommand(member, nil, `python3 -c "import os; file = os.open('open/tool', os.O_CREAT | os.O_WRONLY); os.write(file, b'code'); os.fchmod(file, 0o4755); os.close(file)"
+		stat -c mode=%a open/tool`), true, "mode=4755")
 	// The kernel would let root through a name that it has cached for member.
 	expectOutput(t, squashed.newShellCommand(0, nil, "setpriv --reuid 2001 ls -l private private/f; stat private/f"), false, "stat: cannot stat")
 	for _, script := range []string{

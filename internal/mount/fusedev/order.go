@@ -25,14 +25,14 @@ type orderState struct {
 	phase atomic.Uint64
 	// nodeID is that of the request, or 0 while it is unknown. It is set after offset.
 	nodeID atomic.Uint64
-	// offset is that of a WRITE, releaseOffset or pageReadOffset.
+	// offset is that of a WRITE, releaseOffset, or pageReadBit and the handle of a READ.
 	offset atomic.Uint64
 }
 
 // These are above each file offset.
 const (
-	releaseOffset  = math.MaxUint64
-	pageReadOffset = releaseOffset - 1
+	releaseOffset = math.MaxUint64
+	pageReadBit   = 1 << 63
 )
 
 // publishRequest ends the phase of a read that has returned request, unless others may wait for its handler.
@@ -44,11 +44,12 @@ func (state *orderState) publishRequest(request *Request) {
 		input, _ := ParseInput[fuse.WriteIn](request)
 		state.offset.Store(input.Offset)
 	case OpRead:
-		if input, _ := ParseInput[fuse.ReadIn](request); input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+		input, _ := ParseInput[fuse.ReadIn](request)
+		if input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
 			state.phase.Add(1)
 			return
 		}
-		state.offset.Store(pageReadOffset)
+		state.offset.Store(pageReadBit | input.Fh)
 	default:
 		state.phase.Add(1)
 		return
@@ -81,9 +82,11 @@ func (device *Device) WaitForEmptyQueue() (isEmpty bool) {
 	return isEmpty
 }
 
-// WaitForPageReads returns once each READ of pages of nodeID that has left the kernel's queue is answered.
-func (device *Device) WaitForPageReads(nodeID uint64) {
-	device.waitForRequests(nodeID, func(offset uint64) bool { return offset == pageReadOffset })
+// WaitForPageReads returns once each READ of pages of nodeID that has left the kernel's queue, and whose handle isSelected, is answered.
+func (device *Device) WaitForPageReads(nodeID uint64, isSelected func(handle uint64) bool) {
+	device.waitForRequests(nodeID, func(offset uint64) bool {
+		return offset != releaseOffset && offset >= pageReadBit && isSelected(offset&^pageReadBit)
+	})
 }
 
 // WaitForReleases returns once each RELEASE of nodeID that has left the kernel's queue is handled.

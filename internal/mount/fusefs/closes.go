@@ -7,7 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 )
 
 // Only RELEASE ends a flock(2) lock or that of an open file description, and close(2) does not wait for it. The kernel
@@ -23,6 +26,29 @@ type backlogBarrier struct {
 	startCount atomic.Uint64
 	// openCount and releaseCount count the requests on the internal directory.
 	openCount, releaseCount atomic.Uint64
+	// lockingHandles has, for each handle that has set a lock, whether a FLUSH has followed.
+	lockingHandles sync.Map
+}
+
+// recordHandleUse takes each request of a file before its handler.
+func (barrier *backlogBarrier) recordHandleUse(request request) {
+	switch request.Opcode {
+	case fusedev.OpSetlk, fusedev.OpSetlkw:
+		input, _ := fusedev.ParseInput[fuse.LkIn](request.Request)
+		barrier.lockingHandles.LoadOrStore(input.Fh, false)
+	case fusedev.OpFlush:
+		input, _ := fusedev.ParseInput[fuse.FlushIn](request.Request)
+		barrier.lockingHandles.CompareAndSwap(input.Fh, false, true)
+	case fusedev.OpRelease:
+		input, _ := fusedev.ParseInput[fuse.ReleaseIn](request.Request)
+		barrier.lockingHandles.Delete(input.Fh)
+	}
+}
+
+// mayBeClosed reports whether a lock may be waiting for the RELEASE of handle.
+func (barrier *backlogBarrier) mayBeClosed(handle uint64) bool {
+	isFlushed, _ := barrier.lockingHandles.Load(handle)
+	return isFlushed == true
 }
 
 // WaitForCloses is the value of volume.Config.WaitForCloses.
@@ -34,7 +60,7 @@ func (mount *Mount) WaitForCloses(file uint64) {
 
 // waitForCloses returns once each handle of file that was closed before the call has been released.
 func (fs *fileSystem) waitForCloses(file uint64) {
-	fs.waitForQueuedRequests(func() { fs.device.WaitForPageReads(file) })
+	fs.waitForQueuedRequests(func() { fs.device.WaitForPageReads(file, fs.internalNames.barrier.mayBeClosed) })
 	fs.waitForQueuedRequests(func() { fs.device.WaitForReleases(file) })
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -30,6 +31,7 @@ func TestWaitForClosesCoversAWithheldRelease(t *testing.T) {
 				mount.addFile(fmt.Sprint(index), "1")
 				files = append(files, mount.openFile(fmt.Sprint(index), os.O_RDONLY))
 			}
+			_ = unix.Flock(int(files[0].Fd()), unix.LOCK_SH|unix.LOCK_NB) // The backend grants no lock.
 			mount.takeCounts()
 			mount.callDaemon("SetCutOff", true) // Each READ now waits for its refusal.
 			for _, file := range files[min(otherCount, 1):] {
@@ -42,4 +44,19 @@ func TestWaitForClosesCoversAWithheldRelease(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWaitForClosesIgnoresTheReadsOfAnOpenHandle(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t)
+	mount.addFile("file", "1")
+	file := mount.openFile("file", os.O_RDONLY)
+	_ = unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB)
+	const delay = 2 * time.Second
+	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpRead, Duration: delay}, func() { _ = unix.Fadvise(int(file.Fd()), 0, 1, unix.FADV_WILLNEED) }, func() {
+		start := time.Now()
+		if mount.callDaemon("WaitForCloses", "file"); time.Since(start) > delay/2 {
+			t.Errorf("the wait took %v, expected none for the READ", time.Since(start))
+		}
+	})
 }

@@ -72,6 +72,7 @@ func (fs *fileSystem) findConflictingLock(request request) error {
 // checkLockOwner fails an access by a process whose lock on the file is lost, or whose check of a journal was refused. The
 // kernel names the process in direct reads and writes, in truncations, and at a close, which ends its locks.
 func (fs *fileSystem) checkLockOwner(request request) error {
+	fs.internalNames.barrier.recordHandleUse(request)
 	switch request.Opcode {
 	case fusedev.OpGetattr:
 		return fs.journals.checkGetattr(request)

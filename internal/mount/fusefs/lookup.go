@@ -29,8 +29,8 @@ func (fs *fileSystem) lookUpName(request request) error {
 		if entry, err = fs.backend.LookUpForWalk(request.getReadContext(), name.Directory, name.Name); err != nil || entry.Attributes.ID == 0 {
 			return entry.Attributes, err
 		}
-		if fs.relocateDirectory(request, &entry.Attributes) {
-			return entry.Attributes, errPlaceholder
+		if err := fs.relocateDirectory(request, &entry.Attributes); err != nil {
+			return entry.Attributes, err
 		}
 		isPlaceholder, err := fs.needsPlaceholder(request, &lookup, name, &entry.Attributes)
 		if isPlaceholder {

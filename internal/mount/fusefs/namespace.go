@@ -113,6 +113,9 @@ func (fs *fileSystem) makeSymlink(request request) error {
 
 func (fs *fileSystem) makeLink(request request) error {
 	input, name, _ := parseName[fuse.LinkIn](request)
+	if handler, isPlaceholder := fs.internalNames.placeholders.Peek(input.Oldnodeid); isPlaceholder {
+		return handler(request)
+	}
 	return fs.createName(request, name, func() (volume.Entry, error) {
 		return fs.backend.Link(uninterruptible, request.getCaller(), input.Oldnodeid, name.Directory, name.Name)
 	})

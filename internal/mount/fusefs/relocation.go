@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,6 +25,9 @@ import (
 // relocationRetryInterval separates the attempts to get the rename locks.
 const relocationRetryInterval = time.Millisecond
 
+// These are calls of x86-64. On arm64 they have no path.
+const mkdirCallNumber, rmdirCallNumber = 83, 84
+
 // relocation is the move of the dentry of the directory nodeID.
 type relocation struct {
 	nodeID     uint64
@@ -31,26 +35,29 @@ type relocation struct {
 }
 
 // relocateDirectory precedes the reply to a LOOKUP that has found child. If the kernel has that directory under another parent,
-// it moves the dentry. If that must wait for the requester, a directory in use needs a placeholder, and moves after the reply.
-// After any other failure, the directory gets a second node ID.
-func (fs *fileSystem) relocateDirectory(request request, child *volume.Attributes) (needsPlaceholder bool) {
+// it moves the dentry. If that must wait for the requester, a directory in use moves after the reply. A change of the name then gets
+// errPlaceholder, and a call that the kernel repeats gets ESTALE. After any other failure, the directory gets a second node ID.
+func (fs *fileSystem) relocateDirectory(request request, child *volume.Attributes) error {
 	nodeID := fs.cache.FindMovedNode(child.ID, request.NodeId)
 	// A rename has the locks for certain.
 	if nodeID == 0 || isRenameCall(request.readSystemCall()) && !fs.isInUse(nodeID) {
-		return false
+		return nil
 	}
 	parentPath, isKnown := fs.cache.GetKernelPath(request.NodeId)
 	if !isKnown {
-		return false
+		return nil
 	}
 	name, parentNodeID := ".roamfs-"+rand.Text(), request.NodeId
 	fs.refresher.relocations.Store(name, relocation{nodeID, *child})
+	var isDeferred atomic.Bool
 	isBlocked := fs.runUnlessBlocked(func(mountPoint string) error {
 		defer fs.refresher.relocations.Delete(name)
 		for deadline := time.Now().Add(refreshTimeout); ; time.Sleep(relocationRetryInterval) {
 			descriptor, err := openBelow(mountPoint, filepath.Join(parentPath, name))
 			if err == nil {
-				fs.cache.RecordRelocation(nodeID, parentNodeID)
+				if fs.cache.RecordRelocation(nodeID, parentNodeID); isDeferred.Load() {
+					go fs.followCurrentName(nodeID) // No lookup may be about to replace the temporary name.
+				}
 				return unix.Close(descriptor)
 			}
 			if _, isAwaited := fs.refresher.relocations.Load(name); !isAwaited || !errors.Is(err, syscall.ESTALE) || time.Now().After(deadline) {
@@ -59,10 +66,22 @@ func (fs *fileSystem) relocateDirectory(request request, child *volume.Attribute
 		}
 	})
 	if isBlocked && fs.cache.FindMovedNode(child.ID, parentNodeID) != 0 && fs.isInUse(nodeID) {
-		return true
+		isDeferred.Store(true)
+		switch call := request.readSystemCall(); {
+		case isRenameCall(call), hasCallNumber(call, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, mkdirCallNumber, rmdirCallNumber):
+			return errPlaceholder
+		case isStatCall(call), hasCallNumber(call, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CHDIR):
+			return syscall.ESTALE
+		}
 	}
 	fs.refresher.relocations.Delete(name)
-	return false
+	return nil
+}
+
+func (fs *fileSystem) followCurrentName(nodeID uint64) {
+	if attributes, err := fs.backend.GetPermissions(uninterruptible, fs.cache.GetFragmentID(nodeID)); err == nil {
+		fs.followDirectory(nodeID, &attributes)
+	}
 }
 
 // isInUse reports whether the directory nodeID is open, or is or contains the working directory of a visible process.

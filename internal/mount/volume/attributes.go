@@ -137,7 +137,9 @@ func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials,
 	mutation := newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_SetAttributes{SetAttributes: change}})
 	var reply *pb.Reply
 	var err error
-	if !fragment.IsDirectory(id) && (change.Size != nil || change.MtimeNs != nil) {
+	// Under root squash, a later commit of earlier writes would clear the set-ID bits.
+	setsPrivileges := volume.HasRootSquash() && change.GetMode()&(syscall.S_ISUID|syscall.S_ISGID) != 0
+	if !fragment.IsDirectory(id) && (change.Size != nil || change.MtimeNs != nil || setsPrivileges) {
 		reply, err = volume.mutateUnbuffered(ctx, id, mutation)
 	} else {
 		reply, err = volume.mutateCreated(ctx, id, mutation)

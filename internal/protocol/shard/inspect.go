@@ -23,9 +23,7 @@ func newInspector(term *termContext, resolver *intentResolver, locks *lockQueue,
 }
 
 func (inspector *inspector) serveInspect(request *pb.Message) *pb.Reply {
-	if failure := inspector.locks.waitForClosedLocks(request.Fragment, request.GetInspect().GetTestedLock()); failure != nil {
-		return failure
-	}
+	inspector.locks.waitForClosedLocks(request.Fragment, request.GetInspect().GetTestedLock())
 	if failure := inspector.resolver.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
-	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -152,36 +151,25 @@ func (queue *lockQueue) watchLockHolders(file uint64, requested *pb.Lock, mount 
 }
 
 // waitForClosedLocks has the holders of locks that conflict with requested, which may be nil, release those of closed
-// descriptors. Their kernels report a close only after close(2) has returned. A silent holder may have closed its
-// descriptor too, so it is awaited until its fence.
-func (queue *lockQueue) waitForClosedLocks(file uint64, requested *pb.Lock) (failure *pb.Reply) {
+// descriptors. Their kernels report a close only after close(2) has returned.
+func (queue *lockQueue) waitForClosedLocks(file uint64, requested *pb.Lock) {
 	if requested.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
-		return nil
+		return
 	}
-	holders := queue.listLockHolders(file, requested, requested.Mount)
-	if len(holders) == 0 {
-		return nil
+	if holders := queue.listLockHolders(file, requested, requested.Mount); len(holders) > 0 {
+		queue.scheduler.RunAll(len(holders), func(index int) { queue.waitForCloses(file, requested, holders[index]) })
+		queue.waitForLeaderLease()
 	}
-	queue.scheduler.RunAll(len(holders), func(index int) {
-		if !queue.waitForCloses(file, requested, holders[index]) {
-			failure = makeRefusal("mount %x has a lock on %s, and does not say whether its descriptor is open", holders[index].Mount, fragment.Format(file))
-		}
-	})
-	queue.waitForLeaderLease()
-	return failure
 }
 
-// waitForCloses reports whether holder has handled its closes of file, or has no lock that conflicts with requested any more.
-func (queue *lockQueue) waitForCloses(file uint64, requested *pb.Lock, holder lease.Holder) bool {
+// waitForCloses returns once holder has handled its closes of file, or has no lock that conflicts with requested any
+// more. A silent holder may have closed its descriptor too, so it is awaited until its fence.
+func (queue *lockQueue) waitForCloses(file uint64, requested *pb.Lock, holder lease.Holder) {
 	call := queue.rpc.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: &pb.Probe{Mount: holder.Mount, Fragment: file, AwaitsCloses: true}}})
 	defer queue.rpc.closeCall(call)
-	for probeCount := 0; len(call.replies) == 0 && slices.Contains(queue.listLockHolders(file, requested, requested.Mount), holder); probeCount++ {
-		if probeCount == maxCloseProbeCount {
-			return false
-		}
+	for len(call.replies) == 0 && slices.Contains(queue.listLockHolders(file, requested, requested.Mount), holder) {
 		queue.fencer.startWatch(watchKey{fragment: file, holder: holder})
 		queue.sendOneWay(queue.rpc.getProbeAddress(holder), queue.rpc.makeCopy(call))
 		queue.scheduler.Wait(&call.signal, queue.env.Now().Add(probeInterval))
 	}
-	return true
 }

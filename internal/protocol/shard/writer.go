@@ -16,8 +16,6 @@ const (
 	probeInterval = 250 * time.Millisecond
 	// minProbeCount probes precede every fence.
 	minProbeCount = 2
-	// maxCloseProbeCount bounds the wait of a lock request for a holder's closes. A silent holder is fenced earlier.
-	maxCloseProbeCount = silenceProbeCount + 4
 	// silenceProbeCount unanswered probes show that a mount is silent.
 	silenceProbeCount = int(lease.Duration / probeInterval)
 	// refusalValidity is how long a refused commit refuses the calls that wait for it. The next attempt ends within that time.
