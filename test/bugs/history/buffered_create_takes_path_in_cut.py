@@ -5,7 +5,7 @@ vancouver owns shows/, and tokyo owns shows/shot/. A process at tokyo-1 writes s
 For the rest of the cut, tokyo-1 is refused shows/shot/scene, which tokyo-2 reads.
 With --control, that process has finished before the cut.
 """
-import errno, itertools, os, threading, time
+import errno, itertools, threading, time
 from pathlib import Path
 from history_common import report_result, run_reproduction
 
