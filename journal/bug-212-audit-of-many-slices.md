@@ -1,6 +1,7 @@
 # Bug 212: the audit of a file with very many slices stalled its shard
 
 **Found by** the independent tester of the connectors (a model), as a lead. With three files of 500,000 slices and no fault, a writer got `EHOSTUNREACH` in one run, and had not finished after 190 s in another.
+Its script failed again before the fix, with `EHOSTUNREACH` for the second file, and passed after it with a longest save of 1.9 s (one run each, on busy cores, Linux 7.3).
 
 **Cause.** A verdict needs the site that an extent's slices name. Each audit request decoded all slices of its files in one step of the shard's goroutine, and scanned them once per claim. The nodes
 repeat an unanswered request every second, which added more of the same.

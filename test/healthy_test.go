@@ -9,7 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/base/diskio"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
@@ -48,8 +49,19 @@ func TestNodeWithDamagedRowVotesWhileTheSiteNeedsIt(t *testing.T) {
 		harness.RequireNoError(t, errors.Join(writeAt(file, []byte("end"), 10_000), file.Sync()))
 	}
 	waitForSiteStatus(t, cluster, "vancouver", "vancouver-1 reports its damage", func(site admin.SiteStatus) bool {
-		return site.Nodes[0].State == "degraded" && strings.Contains(site.Nodes[0].Degradation.Detail, diskio.ErrDamaged.Error())
+		return site.Nodes[0].State == "degraded" && strings.Contains(site.Nodes[0].Degradation.Detail, "damaged; keep this node running until it exits")
 	})
+	// A follower that is not damaged refuses entries beyond a backlog of 64 MiB.
+	var saves errgroup.Group
+	for writer := range 8 {
+		saves.Go(func() (err error) {
+			for index, content := 0, generateContent(0, 60_000); index < 180 && err == nil; index++ {
+				err = os.WriteFile(cluster.GetPath("vancouver-1", fmt.Sprint("backlog-", writer)), content, 0o644)
+			}
+			return err
+		})
+	}
+	harness.RequireNoError(t, saves.Wait())
 	cluster.RunSimCommand("node", "wipe", "vancouver-2")
 	cluster.RunSimCommand("node", "start", "vancouver-2")
 	waitForSiteStatus(t, cluster, "vancouver", "vancouver-1 has exited", func(site admin.SiteStatus) bool { return site.Nodes[0].State == "down" })

@@ -9,11 +9,20 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-const rebuildRemedy = "if `roamfs status` shows a leader for each shard of the site and none copying file data, " +
+const rebuildRemedy = "if this node has exited and `roamfs status` then shows a leader for each shard of the site and none copying file data, " +
 	"move the data directory aside and start the node, which then copies its data from the others; otherwise keep the directory"
 
 // ErrDamaged reports stored bytes that are missing or invalid in a way that a crash cannot explain.
 var ErrDamaged = errors.New("a stored file is damaged; " + rebuildRemedy)
+
+// RemoveRemedy returns damage, which is nil or has ErrDamaged, for a node that still runs. The remedy is not safe then,
+// because the leaders that it asks for may depend on this node's votes.
+func RemoveRemedy(damage error) error {
+	if damage == nil {
+		return nil
+	}
+	return errors.New(strings.ReplaceAll(damage.Error(), rebuildRemedy, "keep this node running until it exits by itself, and then follow the last line of its log"))
+}
 
 // MarkDamage turns the error of reading a store into one line, which has ErrDamaged only if Pebble or the file system
 // reports lost bytes. An error with another errno, such as a permission or a lack of space, is unchanged. It returns nil for nil.

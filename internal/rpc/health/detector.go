@@ -49,6 +49,8 @@ type Conditions struct {
 	ReadDelay time.Duration
 	// WriteFailure is a recent error of a write to any store, or nil.
 	WriteFailure error
+	// IsDamaged states that WriteFailure is damage in a store, which lasts until the node exits.
+	IsDamaged bool
 	// IsSaturated states that the process uses all its processors. Its load would slow any other node too.
 	IsSaturated bool
 	// IsTransferring states that the node moves file data in bulk. A burst fills its own disk and network queues,
@@ -86,6 +88,9 @@ func NewDetector(now clock.Instant, node uint32, onChange func(*pb.Degradation))
 
 // GetDegradation returns nil if the node is healthy. The caller must not modify the result.
 func (detector *Detector) GetDegradation() *pb.Degradation { return detector.degradation }
+
+// IsDamaged returns Conditions.IsDamaged of the last tick.
+func (detector *Detector) IsDamaged() bool { return detector.conditions.IsDamaged }
 
 // RecordDelay adds an operation that has lasted for delay at now, and may still be running.
 func (detector *Detector) RecordDelay(now clock.Instant, cause pb.HealthCause, delay time.Duration) {

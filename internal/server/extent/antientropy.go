@@ -122,11 +122,12 @@ func (service *Service) copyShard(ctx context.Context, shard uint32) error {
 			copiedVersions = page.CopiedVersions
 			return nil
 		})
-		if err != nil && slices.Contains(set.UncopiedVoters, node) {
+		switch {
+		case err != nil && slices.Contains(set.UncopiedVoters, node):
 			uncopiedFailures = append(uncopiedFailures, err)
-		} else if err != nil {
+		case err != nil:
 			failures = append(failures, err)
-		} else if isCaughtUp {
+		case isCaughtUp:
 			isCovered[node] = true
 			for voter, version := range copiedVersions {
 				isCovered[voter] = isCovered[voter] || slices.Contains(set.Learners, service.config.Node) && set.LearnerVersion != 0 && version >= set.LearnerVersion

@@ -23,8 +23,11 @@ func TestStalledReadsAreMeasured(t *testing.T) {
 		requireError(t, os.Remove(path), nil)
 		requireError(t, syscall.Mkfifo(path, 0o600), nil)
 	}
-	done := make(chan error)
-	go func() { done <- node.service.Load().useReplica(extent.claim.Extent, newWholeRun(extent.claim.Extent)) }()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = node.service.Load().useReplica(extent.claim.Extent, newWholeRun(extent.claim.Extent)) // A FIFO has no extent.
+	}()
 	defer func() {
 		for _, path := range paths {
 			writer, err := os.OpenFile(path, os.O_RDWR, 0)

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/base/diskio"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 )
 
@@ -36,9 +38,15 @@ func (node *Node) exitIfDamaged() {
 // exitAfterDamage ends the process once it is damaged, and the site needs neither its votes nor its extents. It asks
 // the other nodes, because a replica that is blocked by the damage applies no change of its members.
 func (node *Node) exitAfterDamage(ctx context.Context) {
-	for clock.SleepFor(ctx, clock.AlignDelay(damageCheckInterval)) == nil {
-		if node.health.getDamage() != nil && !admin.NeedsNode(node.getSiteStatus(ctx), node.number) {
+	for wasExhausted := false; clock.SleepFor(ctx, clock.AlignDelay(damageCheckInterval)) == nil; {
+		if node.health.getDamage() == nil {
+			continue
+		}
+		// A voter that answers heartbeats and refuses entries would make calls hang instead of fail.
+		isExhausted := slices.ContainsFunc(node.host.GetStatus().Groups, func(group multiraft.GroupStatus) bool { return group.RefusesEntries })
+		if wasExhausted && isExhausted || !admin.NeedsNode(node.getSiteStatus(ctx), node.number) {
 			node.exitIfDamaged()
 		}
+		wasExhausted = isExhausted // The larger backlog of a damaged node applies only from its next heartbeat.
 	}
 }

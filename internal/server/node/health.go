@@ -90,8 +90,10 @@ func (monitor *healthMonitor) getConditions() health.Conditions {
 		}
 		monitor.cpuTime, monitor.usageTime = cpuTime, now
 	}
+	damage := diskio.RemoveRemedy(monitor.getDamage())
 	return health.Conditions{
-		WriteFailure: cmp.Or(monitor.getDamage(), monitor.writeFailure), IsSaturated: now < monitor.saturatedUntil, IsTransferring: now < monitor.transferringUntil,
+		WriteFailure: cmp.Or(damage, monitor.writeFailure), IsDamaged: damage != nil,
+		IsSaturated: now < monitor.saturatedUntil, IsTransferring: now < monitor.transferringUntil,
 		LossRates: monitor.lossRates, ReadDelay: monitor.reads.TakeDelay(),
 	}
 }

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// MaintenanceNodeCount and MaintenanceReplacementTimeout are what the sites need for maintenanceFaults. The
-	// timeout exceeds the outages of the other faults.
-	MaintenanceNodeCount          = 4
+	// MaintenanceNodeCount is the size of the sites that maintenanceFaults need.
+	MaintenanceNodeCount = 4
+	// MaintenanceReplacementTimeout exceeds the outages of the other faults.
 	MaintenanceReplacementTimeout = 12 * time.Second
 	// A node on a disk of smallDiskMiB has half of it as its reserve, which exceeds fullDiskFreeBytes.
 	smallDiskMiB      = 800

@@ -5,9 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/guhl-pictures/roamfs/internal/base/diskio"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // flipBit changes the last file that matches pattern at offset, which counts from the end if it is negative.
@@ -59,4 +63,34 @@ func TestScrubFindsDamagedIndex(t *testing.T) {
 	flipBit(t, filepath.Join(config.Directory, "index", "*.sst"), 10)
 	requireError(t, store.ScrubIndex(t.Context()), diskio.ErrDamaged)
 	requireError(t, fatalErr, diskio.ErrDamaged)
+}
+
+func TestDamagedLogIsListedFromTheReplicaRows(t *testing.T) {
+	const extentCount = 3 * maxPageLength
+	config, isDamaged := newConfig(NewLocalFileSystem(nil), t.TempDir()), atomic.Bool{}
+	config.OnDamage = func(error) { isDamaged.Store(true) }
+	store := openStore(t, config)
+	var puts errgroup.Group
+	for sequence := range uint64(extentCount) {
+		puts.Go(func() error { return putExtent(store, sequence+1) })
+	}
+	requireError(t, errors.Join(puts.Wait(), store.index.Flush()), nil)
+	defer store.index.Close()
+	// The log follows the identity row, and fills several blocks.
+	flipBit(t, filepath.Join(config.Directory, "index", "*.sst"), 5000)
+	listed, cursor := map[uint64]bool{}, new(pb.ExtentLogCursor)
+	for _, expectedCount := range []int{extentCount, extentCount + 1} {
+		for hasMore := true; hasMore; {
+			page, err := store.ListLog(cursor, 0)
+			requireError(t, err, nil)
+			for _, claim := range page.Claims {
+				listed[claim.Extent.Sequence] = true
+			}
+			cursor, hasMore = page.Cursor, page.HasMore
+		}
+		if len(listed) != expectedCount || !isDamaged.Load() {
+			t.Fatalf("the log has %d extents, expected %d; damage was reported: %v", len(listed), expectedCount, isDamaged.Load())
+		}
+		requireError(t, putExtent(store, extentCount+1), nil)
+	}
 }

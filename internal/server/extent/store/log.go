@@ -3,6 +3,8 @@ package store
 import (
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -32,6 +34,9 @@ func (store *Store) ListLog(cursor *pb.ExtentLogCursor, minAge time.Duration) (*
 		page.Claims = append(page.Claims, entry.Claim)
 		return true
 	})
+	if pebble.IsCorruptionError(err) {
+		return page, store.listRebuiltLog(page, start)
+	}
 	return page, err
 }
 

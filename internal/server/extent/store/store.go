@@ -79,6 +79,8 @@ type Store struct {
 	// It is guarded by updateMutex.
 	evictionStarts map[byte]uint64
 
+	rebuiltLogs rebuiltLogs
+
 	// reclaimMutex serialises Reclaim.
 	reclaimMutex sync.Mutex
 	// hasUnsyncedUpdates and hasGarbage keep an idle store from doing I/O.

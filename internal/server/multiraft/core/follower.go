@@ -137,6 +137,15 @@ func (local *replica) deferCommit(message *raftpb.Message) {
 	}
 }
 
+// refusesEntries reports whether the replica's backlog of unapplied entries is at its limit.
+func (local *replica) refusesEntries() bool {
+	limit := maxUnappliedSize
+	if local.node.health.IsDamaged() {
+		limit = maxDamagedUnappliedSize
+	}
+	return local.log.cachedSize > limit && local.commitIndex > local.group.state.AppliedIndex
+}
+
 // isReady reports whether the replica is fit to be promoted or, as a voter, to lead.
 func (local *replica) isReady() bool {
 	if local.node.isLogStalled() || local.log.cachedSize > proposalWindowSize {

@@ -59,6 +59,8 @@ const (
 	maxDeferredCount = 64
 	// maxUnappliedSize is the backlog at which a follower refuses entries.
 	maxUnappliedSize = 4 * proposalWindowSize
+	// maxDamagedUnappliedSize replaces it on a damaged node, whose application may be blocked while a rebuild needs its votes.
+	maxDamagedUnappliedSize = 1 << 30
 	// maxBatchSize is the size at which a Batch takes no further group.
 	maxBatchSize = 16 << 20
 	// maxSnapshotCount limits the snapshots that a node sends at once.

@@ -143,7 +143,7 @@ func (local *replica) receiveMessage(encoded *pb.RaftMessage) {
 			return
 		}
 	case raftpb.MsgApp:
-		if local.log.cachedSize > maxUnappliedSize && local.commitIndex > local.group.state.AppliedIndex {
+		if local.refusesEntries() {
 			return // The leader retransmits.
 		}
 		local.deferCommit(message)

@@ -28,6 +28,8 @@ type GroupStatus struct {
 	CommitIndex  uint64
 	AppliedIndex uint64
 	Members      []Member
+	// RefusesEntries means that too many entries are not applied.
+	RefusesEntries bool
 	// VoterIDs are the replica IDs of the voters of Members, and DurableVoterIDs those that the replica
 	// would count after a power loss.
 	VoterIDs, DurableVoterIDs []uint64
@@ -118,7 +120,7 @@ func (group *Group) GetStatus() GroupStatus {
 func (local *replica) getStatus() GroupStatus {
 	status := GroupStatus{
 		Group: local.group.number, HasReplica: true, IsLearner: local.isLearner(), IsLeader: local.leader != nil,
-		Term: local.term, CommitIndex: local.commitIndex, AppliedIndex: local.group.state.AppliedIndex,
+		Term: local.term, CommitIndex: local.commitIndex, AppliedIndex: local.group.state.AppliedIndex, RefusesEntries: local.refusesEntries(),
 		VoterIDs: buildConfState(local.group.state.Membership).Voters, DurableVoterIDs: buildConfState(local.durableMembership).Voters,
 	}
 	for _, stored := range local.group.state.Membership.Members {

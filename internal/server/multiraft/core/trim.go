@@ -59,7 +59,9 @@ func (node *Node) writeCheckpoint(flushedIndexes map[*replica]uint64) {
 	for local := range node.iterateReplicas {
 		local.truncateLog(flushedIndexes[local])
 		// Entries that stay uncommitted, as in a group without a majority, must not pin their segments.
-		local.write.needsRewrite = len(local.log.slots) > 0 && local.log.slots[0].location.Segment+(node.getRoundLength()+1)/2 < trimmer.roundSegment
+		// The backlog of a blocked application is too large to write again in each round.
+		isBlocked := node.health.IsDamaged() && local.log.cachedSize > maxUnappliedSize
+		local.write.needsRewrite = !isBlocked && len(local.log.slots) > 0 && local.log.slots[0].location.Segment+(node.getRoundLength()+1)/2 < trimmer.roundSegment
 		local.queueEntries(nil)
 	}
 	for _, remote := range node.peers {
