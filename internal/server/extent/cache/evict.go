@@ -114,11 +114,12 @@ func (cache *Cache) newAdmissionLocked(purpose Purpose, byteCount, limitBytes in
 
 func (cache *Cache) evictOneLocked(request *admission) error {
 	var best victim
+	nowNs := cache.getTimeNs() // With one reading per queue, a delay of this goroutine would make the later queues look older.
 	for _, head := range evictionQueues {
 		if cache.getStoredBytes(head) == 0 || request.rankVictim(head.queue, math.MaxInt64) < max(best.rank, rankLastResort) {
 			continue
 		}
-		isFound, err := cache.loadVictimLocked(&head)
+		isFound, err := cache.loadVictimLocked(&head, nowNs)
 		if err != nil {
 			return err
 		}
@@ -142,14 +143,14 @@ func (cache *Cache) evictOneLocked(request *admission) error {
 }
 
 // loadVictimLocked sets the key and the age of head.
-func (cache *Cache) loadVictimLocked(head *victim) (isFound bool, err error) {
+func (cache *Cache) loadVictimLocked(head *victim, nowNs uint64) (isFound bool, err error) {
 	if head.isDemoted {
 		head.age, isFound, err = cache.config.Demoted.GetOldestDemoted(head.queue == queueReused)
 		return isFound, err
 	}
 	var timeNs uint64
 	head.key, timeNs, err = cache.findOldestLocked(head.queue)
-	head.age = time.Duration(cache.getTimeNs() - timeNs)
+	head.age = time.Duration(nowNs - timeNs)
 	return head.key != nil, err
 }
 
