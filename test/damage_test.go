@@ -5,12 +5,38 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/diskio"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
+
+// TestScrubberStopsANodeWithADamagedIndex changes a block that is in the node's block cache, so that no request reads it.
+func TestScrubberStopsANodeWithADamagedIndex(t *testing.T) {
+	const node = "vancouver-1"
+	topology := buildTopology(1, 1)
+	topology.ScrubPause.Duration = time.Second
+	cluster := harness.StartCluster(t, topology)
+	harness.RequireNoError(t, saveFile(cluster.GetPath(node, "file"), generateContent(0, 100_000)))
+	cluster.RunSimCommand("down")
+	cluster.StartProcesses(topology) // The start flushes the index.
+	waitForSiteStatus(t, cluster, "vancouver", "the site is healthy", isHealthy)
+	paths, err := filepath.Glob(cluster.Directory.GetDataDirectory(node) + "/extents/index/*.sst")
+	harness.RequireNoError(t, err)
+	for _, path := range paths {
+		harness.RequireNoError(t, writeAt(openTestFile(t, path, os.O_WRONLY), []byte("damage"), 10))
+	}
+	waitForSiteStatus(t, cluster, "vancouver", node+" has exited", func(site admin.SiteStatus) bool { return site.Nodes[0].State == "down" })
+	log, err := os.ReadFile(filepath.Join(cluster.Directory.GetLogDirectory(), "node-"+node+".log"))
+	harness.RequireNoError(t, err)
+	if !regexp.MustCompile(`extent index: .*\.sst.*` + regexp.QuoteMeta(diskio.ErrDamaged.Error())).Match(log) {
+		t.Errorf("the log of %s has no line with the damaged file and the remedy", node)
+	}
+}
 
 func TestDamagedFilesStopANodeWithARemedy(t *testing.T) {
 	const node = "vancouver-1"

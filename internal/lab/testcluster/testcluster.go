@@ -113,13 +113,11 @@ func Start(test testing.TB, options Options) *Cluster {
 // FoundSites runs "site accept-disks" for new sites whose nodes have been started.
 func (c *Cluster) FoundSites(sites ...uint32) {
 	c.test.Helper()
-	c.WaitUntil("the new sites serve", func() bool {
-		var group errgroup.Group
-		for _, site := range sites {
-			group.Go(func() error { return c.Admin.AcceptDisks(c.test.Context(), site) })
-		}
-		return group.Wait() == nil
-	})
+	var group errgroup.Group
+	for _, site := range sites {
+		group.Go(func() error { return c.Admin.AcceptDisks(c.test.Context(), site) })
+	}
+	c.checkError(group.Wait())
 }
 
 func chooseHost() string {

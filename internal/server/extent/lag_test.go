@@ -103,6 +103,8 @@ func TestNodeFreesMissedDeletionsBeforeItFillsUp(t *testing.T) {
 		config.Intervals.AuditDelay = disabled
 		if config.Node == 3 {
 			config.CapacityBytes = 10 << 20
+		} else {
+			config.Intervals.AntiEntropy = frequent // It is also the age from which a poll gets an entry.
 		}
 	}).sites[1]
 	node, deleted := site.nodes[3], site.putExtents(12, 512<<10)
@@ -120,10 +122,7 @@ func TestNodeFreesMissedDeletionsBeforeItFillsUp(t *testing.T) {
 		return verdicts, nil
 	})
 	node.startService()
-	waitUntil(t, "node 3 has the saved extents", func() bool {
-		err := node.service.Load().copyLogs(t.Context(), 1, []uint32{0, 1, 2, 3}, true, func(*pb.ExtentLogPage) error { return nil })
-		return err == nil && node.hasReplicas(saved...)
-	})
+	waitUntil(t, "node 3 has the saved extents", func() bool { return node.pollNodes(1) == nil && node.hasReplicas(saved...) })
 }
 
 func TestBackgroundReadLeavesStalledNode(t *testing.T) {
