@@ -199,7 +199,10 @@ func (announcer *announcer) applyUpdate(peer peerRecord) {
 	case isAgreed:
 		node.admission.mergePeerState(peer)
 		node.admission.mergeHistory(update.History)
-		node.offerMap(update.Map)
+		// A rebuilt node also agrees with one that has missed a restore. The map of that one has a higher version.
+		if update.IsServing || slices.ContainsFunc(update.Leaderships, func(led *pb.Leadership) bool { return led.Group == sitemap.MapGroup }) {
+			node.offerMap(update.Map)
+		}
 	case update.IsServing && slices.Contains(identity.LeadingNodes, update.Node):
 		node.offerServingMap(update)
 	case update.IsServing && slices.Contains(update.Map.GetRemovedNodes(), node.number):

@@ -12,6 +12,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/client"
 	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/server/node"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
@@ -190,6 +191,42 @@ func TestMountRefusesARestoredSiteUntilItsCurrentDisksReturn(t *testing.T) {
 		content, _ := survivor.ReadFile(t.Context(), "/file")
 		return string(content) == "saved"
 	})
+}
+
+// Node 4 is added after the backup, and keeps its disk while the restored nodes are rebuilt in turn.
+func TestAddedNodeThatMissedARestoreKeepsItsMapToItself(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+	files := newTestMount(c, 1).saveFiles(t, 3)
+	restartSite(t, c, copyToBackup)
+	c.WaitUntilHealthy()
+	added := c.DeclareNode(1, true)
+	requireNoError(t, c.Admin.AddNode(t.Context(), c.GetConfig(0).GetSite(1), added))
+	c.StartNode(4)
+	c.WaitUntil("node 4 has a replica", func() bool { return getNodeStatus(t, c, 4).ReplicaCount > 0 })
+	c.WaitUntilHealthy()
+	c.StopNode(4)
+	restartSite(t, c, restoreBackup)
+	requireNoError(t, c.Admin.AcceptDisks(t.Context(), 1))
+	c.StartNode(4)
+	queryNode := func(number uint32) *pb.AdminResponse {
+		response, err := c.Admin.Call(t.Context(), &pb.AdminRequest{Site: 1, Node: number, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_NODE_STATUS}})
+		requireNoError(t, err)
+		return response
+	}
+	for number := uint32(1); number <= 3; number++ {
+		c.StopNode(number)
+		requireNoError(t, os.RemoveAll(c.GetDataDirectory(number)))
+		c.StartNode(number)
+		c.WaitUntilHealthy()
+		if nodes := queryNode(number).Map.Nodes; len(nodes) != 3 {
+			t.Fatalf("the map of the rebuilt node %d has the nodes %v, expected the three of the backup", number, nodes)
+		}
+		if number < 3 && queryNode(4).Nodes[0].IsVerified {
+			t.Fatalf("the rebuilt node %d has confirmed the disk of node 4", number)
+		}
+	}
+	newTestMount(c, 1).verifyFiles(t, files)
 }
 
 func TestWipedFounderWithItsFirstClusterFileRejoins(t *testing.T) {

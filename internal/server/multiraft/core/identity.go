@@ -196,7 +196,12 @@ func (node *Node) isDiskConfirmed() bool {
 			hasWitness, hasSilentWitness = true, hasSilentWitness || remote.verdict == nil
 		}
 	}
-	return !hasWitness || (!hasSilentWitness || node.now >= own.verificationTime) && slices.ContainsFunc(node.peers, (*peer).hasConfirmedFromDisk)
+	// If a peer's disk is from before this node's addition, the site may have been restored. A peer that was rebuilt since confirms any disk.
+	hasOlderPeer := slices.ContainsFunc(node.peers, func(remote *peer) bool {
+		return remote.hasConflict && !remote.hasEmptyDisk && remote.verdict.Incarnation == emptyIncarnation
+	})
+	isConfirmed := slices.ContainsFunc(node.peers, func(remote *peer) bool { return remote.hasConfirmedFromDisk() && (!hasOlderPeer || !remote.hasNewDisk) })
+	return !hasWitness || (!hasSilentWitness || node.now >= own.verificationTime) && isConfirmed
 }
 
 // maySuspectReplicaStart keeps an old disk from forming a majority with a voter that has fallen behind, while the

@@ -31,6 +31,8 @@ type agreement struct {
 	objectingIncarnation uint64
 	// lacksServedState is that of the verdicts with this objection.
 	lacksServedState bool
+	// hasNewDisk means that this run is the first to record the peer's incarnation.
+	hasNewDisk bool
 }
 
 func (remote *peer) isAgreed() bool {
@@ -101,7 +103,7 @@ func (node *Node) recordPeer(remote *peer, envelope *pb.RaftEnvelope) {
 	}
 	if envelope.Incarnation > remote.record.Incarnation {
 		remote.record = DiskPosition{Incarnation: envelope.Incarnation}
-		remote.servedRecord = remote.record
+		remote.servedRecord, remote.hasNewDisk = remote.record, true
 		remote.isRecordChanged, node.writer.needsBatch = true, true
 	}
 	// A run is part of its disk's history only once it has written.
