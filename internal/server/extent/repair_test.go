@@ -119,6 +119,24 @@ func TestReplacedNodeDropsOnlyWhatAllVotersHave(t *testing.T) {
 	requireEqual(t, "is copied after rejoining", site.nodes[1].hasReplicas(extent), true)
 }
 
+func TestReplacedNodePutsTheLastGoodReplica(t *testing.T) {
+	t.Parallel()
+	site := startCluster(t, 1, func(config *ServiceConfig) { config.Intervals.AuditDelay = disabled }).sites[1]
+	extent, service := site.newExtent(1000), site.getService(1)
+	site.storeOnNodes(extent, 1, 2)
+	site.nodes[2].corruptBlock(extent, 0)
+	site.setReplicas(&pb.ExtentReplicaSet{Version: 1, Voters: []uint32{2, 3, 4}})
+	requireError(t, site.readExtents(extent), extentrpc.ErrCorrupt)
+
+	site.setVerdict(pb.ExtentVerdict_EXTENT_VERDICT_UNKNOWN)
+	requireError(t, service.sweepReplicas(t.Context()), nil)
+	requireEqual(t, "replica count of an extent that may be deleted", site.countReplicas(extent), 1)
+	site.setVerdict(verdictKeep)
+	requireError(t, service.sweepReplicas(t.Context()), nil)
+	site.nodes[1].stopService()
+	requireError(t, site.readExtents(extent), nil)
+}
+
 func TestReadRepairsCorruptReplica(t *testing.T) {
 	t.Parallel()
 	site := startCluster(t, 1, nil).sites[1]
