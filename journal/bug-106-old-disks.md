@@ -53,8 +53,13 @@ because saved data has to survive a restart and a site has to work in a cut. So 
 `operator/reverted_site_without_witness_serves` runs B on Linux 7.3 and reads the old version; with the witness files left alone, the read is refused. A reverted machine whose only informed
 peer is down is the same argument for one shard, where A is a power loss that one node does not survive.
 
-The argument does not cover the last second before a stop, in which other sites answer but have not recorded the state. A final report at SIGTERM could close that for clean stops; I have not tried it.
-For a crash it would take a round trip per save. [Bug 118](bug-118-reverted-machine-outvotes.md) was a case in which a witness answered and was ignored.
+The argument also holds if other sites answer at the last start. Let B save and crash before any of its messages has arrived, which a site that works in a cut must allow.
+The other sites are then in the same state in A and B. So some interval before a stop always remains. Its length, a second, is a choice: more frequent reports or a final one at SIGTERM
+would shorten it, and I have tried neither. [Bug 118](bug-118-reverted-machine-outvotes.md) was a case in which a witness answered and was ignored.
+
+One case is not proved unfixable. During an upgrade from format 1, `site accept-disks` founds a site that has served before, and its own disks are then rejected
+(`operator/emptied_site_serves_after_upgrade --accept`). The other sites have no record of its history, and a site that was only listed needs that command. Their shards may have entries
+for its fragments, which a scan could find; I have not built that.
 
 ### Why a site that reboots in a complete cut waits
 

@@ -20,23 +20,12 @@ The first rule for the exit, "no local group has two voters and a learner", was 
 A third voter may be down without any change. And an emptied node needs this node's extents for longer than its vote. The node now asks the site's status each
 second, and exits once every group and extent set has a sound majority without it.
 
-**Third fix.** The independent tester of the second fix (a model) found three gaps, each with one damaged node and another that was down or emptied:
-
-| It showed | Cause | Fix |
-|---|---|---|
-| After 64 MiB of log entries, saves hung without a refusal, and the emptied node could not join. | A follower refuses entries beyond that backlog, and still answers heartbeats. | On a damaged node the limit is 1 GiB per group. At that limit the node exits, so calls are refused. |
-| `status` advised to move the directory aside while the site needed the node. | The remedy's condition held because of that node's own vote. | A running node says to keep it running. The remedy requires that it has exited. |
-| A rebuild never ended, and the damaged node waited for it. | A catch-up reads both other voters' extent logs, and one had a damaged block. | The store lists such a log from its replica rows, which have the same sequence numbers. |
-
-With 1.2 GB of saves while the other node was down, the damaged node exited after 17,838 of them, the writers were refused, and saves worked again when that node returned with its disk (one run).
-If it returns empty after that point, and a log entry needs the damaged row, the shard has lost two of its three replicas and stays unavailable. That is beyond the one machine that the brief covers.
-
-Not built: a blocked replica that drops its entries from memory, which would need no limit. The Raft library reads unapplied entries when it campaigns or applies, and panics if they are gone.
+The independent tester of the second fix (a model) found bugs [213](bug-213-damaged-voter-refuses-entries.md), [214](bug-214-remedy-of-voting-node.md),
+[215](bug-215-damaged-extent-log.md) and [216](bug-216-remedy-discards-only-copy.md).
 
 Damage that the start itself meets still stops the node: without its replica states it cannot vote.
 
-**Cost.** Up to 16 MiB/s of reads per database during a pass. A damaged node runs, with a blocked shard, for as long as the site needs it. That shard takes up to 1 GiB of memory, and keeps the node's log from being trimmed.
-A damaged extent log costs a scan of the index for each poll that reaches its end.
+**Cost.** Up to 16 MiB/s of reads per database during a pass. A damaged node runs, with a blocked shard, for as long as the site needs it.
 
-**Tests.** `TestScrubFindsDamage`, `TestScanRowsReturnsDamage`, `TestScrubFindsDamagedIndex`, `TestNodeWithDamagedRowVotesWhileTheSiteNeedsIt` (`EHOSTUNREACH` before the second fix), `TestDamagedLogIsListedFromTheReplicaRows`, and the
-scripts `storage/latent_state_damage_stops_site`, `storage/damaged_voter_blocks_shard`, `storage/remedy_of_voting_node_stops_site` and `storage/damaged_index_blocks_rebuild`.
+**Tests.** `TestScrubFindsDamage`, `TestScanRowsReturnsDamage`, `TestScrubFindsDamagedIndex`, `TestNodeWithDamagedRowVotesWhileTheSiteNeedsIt` (`EHOSTUNREACH` before the second fix), and the
+script `storage/latent_state_damage_stops_site`.

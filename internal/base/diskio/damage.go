@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-const rebuildRemedy = "if this node has exited and `roamfs status` then shows a leader for each shard of the site and none copying file data, " +
-	"move the data directory aside and start the node, which then copies its data from the others; otherwise keep the directory"
+const rebuildRemedy = "if this node has exited and `roamfs status` then shows a leader for each shard of the site, none copying file data, " +
+	"and no node that may have the only copy of some, move the data directory aside and start the node, which then copies its data from the others; otherwise keep the directory"
 
 // ErrDamaged reports stored bytes that are missing or invalid in a way that a crash cannot explain.
 var ErrDamaged = errors.New("a stored file is damaged; " + rebuildRemedy)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,7 +27,7 @@ func (node *Node) serveQuery(ctx context.Context, query pb.AdminQuery) (*pb.Admi
 	case pb.AdminQuery_ADMIN_QUERY_SITE_MAP:
 		return &pb.AdminResponse{Map: node.watcher.GetMap()}, nil
 	case pb.AdminQuery_ADMIN_QUERY_NODE_STATUS:
-		return &pb.AdminResponse{Nodes: []*pb.NodeStatus{node.getStatus(ctx)}}, nil
+		return &pb.AdminResponse{Map: node.watcher.GetMap(), Nodes: []*pb.NodeStatus{node.getStatus(ctx)}}, nil
 	case pb.AdminQuery_ADMIN_QUERY_SITE_STATUS:
 		return node.getSiteStatus(ctx), nil
 	default:
@@ -52,26 +53,47 @@ func (node *Node) getSiteCapacity() *pb.Capacity {
 	return total
 }
 
+// getSiteStatus takes the newest map of the nodes that lead a group, because this node's disk may be empty or outdated.
 func (node *Node) getSiteStatus(ctx context.Context) *pb.AdminResponse {
+	siteMap, responses := node.watcher.GetMap(), map[uint32]*pb.AdminResponse{}
+	node.addNodeStatuses(ctx, siteMap, responses)
+	var leaderMap *pb.SiteMap
+	for _, response := range responses {
+		if len(response.Nodes[0].Leaders) > 0 && response.Map.GetVersion() > leaderMap.GetVersion() {
+			leaderMap = response.Map
+		}
+	}
+	result := &pb.AdminResponse{Capacity: node.getSiteCapacity(), Map: cmp.Or(leaderMap, siteMap)}
+	node.addNodeStatuses(ctx, result.Map, responses)
+	for _, member := range result.Map.Nodes {
+		result.Nodes = append(result.Nodes, responses[member.Number].Nodes[0])
+	}
+	return result
+}
+
+// addNodeStatuses asks the nodes of siteMap that responses lacks. Each response has one element in Nodes.
+func (node *Node) addNodeStatuses(ctx context.Context, siteMap *pb.SiteMap, responses map[uint32]*pb.AdminResponse) {
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
-	siteMap := node.watcher.GetMap()
-	statuses := make([]*pb.NodeStatus, len(siteMap.Nodes))
 	var group sync.WaitGroup
-	for index, member := range siteMap.Nodes {
+	for _, member := range siteMap.Nodes {
+		if responses[member.Number] != nil {
+			continue
+		}
+		added := &pb.AdminResponse{}
+		responses[member.Number] = added
 		group.Go(func() {
 			response, err := node.routeAdminRequest(ctx, &pb.AdminRequest{
 				Site: node.site, Node: member.Number, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_NODE_STATUS},
 			})
 			if len(response.GetNodes()) == 1 {
-				statuses[index] = response.Nodes[0]
+				added.Map, added.Nodes = response.Map, response.Nodes
 			} else {
-				statuses[index] = &pb.NodeStatus{Node: member.Number, Error: fmt.Sprint(err), Degradation: node.watcher.GetDegradation(member.Number)}
+				added.Nodes = []*pb.NodeStatus{{Node: member.Number, Error: fmt.Sprint(err), Degradation: node.watcher.GetDegradation(member.Number)}}
 			}
 		})
 	}
 	group.Wait()
-	return &pb.AdminResponse{Capacity: node.getSiteCapacity(), Map: siteMap, Nodes: statuses}
 }
 
 func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {

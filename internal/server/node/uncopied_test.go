@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -14,7 +15,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/server/node"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
@@ -70,6 +73,9 @@ func TestSavesResumeAfterTwoNodesOfAnExtentSetHaveDied(t *testing.T) {
 			for _, number := range []uint32{3, 4, 5} {
 				c.StartNode(number)
 			}
+			if !getNodeStatus(t, c, 1).HasUncopiedData {
+				t.Fatal("before its replacement, status does not say that node 1 may have the only replica")
+			}
 			c.WaitUntil("both dead voters are replaced", func() bool {
 				status := c.Admin.GetSiteStatus(ctx, 1)
 				return status.GetNode(4).ExtentBytes > 0 && status.GetNode(5).ExtentBytes > 0 && len(status.ShardsCopyingExtents)+len(status.LeaderlessShards) == 0
@@ -87,6 +93,11 @@ func TestSavesResumeAfterTwoNodesOfAnExtentSetHaveDied(t *testing.T) {
 				t.Fatal(err)
 			}
 			c.StartNode(1)
+			command := admin.NewClient(c.NewEndpoint(pki.Identity{Role: pki.RoleAdmin, Name: "admin"}), c.GetConfig(0))
+			response, err := command.Call(ctx, &pb.AdminRequest{Site: 1, Node: 1, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_SITE_STATUS}})
+			if sets := response.GetMap().GetExtentSets(); len(sets) != 1 || !slices.Contains(sets[0].UncopiedVoters, 2) {
+				t.Fatalf("the emptied node reports the extent sets %v and error %v, expected node 2 as an uncopied voter", sets, err)
+			}
 			c.WaitUntil("node 1 has no replica", func() bool { status := getNodeStatus(t, c, 1); return status.Number == 1 && status.ReplicaCount == 0 })
 			if !getNodeStatus(t, c, 2).HasUncopiedData {
 				t.Fatal("the empty disk of node 1 stands for node 2")

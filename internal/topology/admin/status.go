@@ -64,7 +64,7 @@ type NodeStatus struct {
 	Degradation *Degradation `json:"degraded,omitempty"`
 	// Membership is "active", "draining", or "dead" once the node's replicas are being replaced.
 	Membership string `json:"membership"`
-	// HasUncopiedData means that the node was replaced while it may have had the only replicas of some file data.
+	// HasUncopiedData means that the node is down or was replaced, and may have the only replicas of some file data.
 	HasUncopiedData bool `json:"uncopied_data,omitempty"`
 	// ReplicaCount counts the groups whose state or extents the site map assigns to the node, or that still include it.
 	ReplicaCount   int    `json:"replicas"`
@@ -270,7 +270,18 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, site *pb.AdminResponse,
 	case node.Degradation != nil:
 		status.State = "degraded"
 	}
-	status.HasUncopiedData = slices.ContainsFunc(siteMap.ExtentSets, func(set *pb.ReplicaSet) bool { return slices.Contains(set.UncopiedVoters, node.Node) })
+	for shard := range uint32(len(siteMap.GetShards())) {
+		set := sitemap.GetExtentSet(siteMap, shard)
+		completeCount := 0
+		for _, voter := range site.Nodes {
+			if slices.Contains(voter.CompleteExtentSets, shard) {
+				completeCount++
+			}
+		}
+		// The voters that are down or incomplete may have been a write quorum.
+		isNeededVoter := node.Error != "" && slices.Contains(set.GetVoters(), node.Node) && 2*completeCount < len(set.Voters)
+		status.HasUncopiedData = status.HasUncopiedData || isNeededVoter || slices.Contains(set.GetUncopiedVoters(), node.Node)
+	}
 	for _, group := range sitemap.ListGroups(siteMap) {
 		if sitemap.StoresGroup(siteMap, group, node.Node) || includesNode(leaders[group], node.Node, site.Nodes) {
 			status.ReplicaCount++

@@ -38,7 +38,7 @@ def run_scenario(simulation):
     time.sleep(3)
     status, output = simulation.get_site_status(), simulation.run_admin("status").stdout
     print(output)
-    is_advised = "a leader for each shard of the site and none copying file data, move the data directory aside" in output
+    is_advised = "move the data directory aside" in output
     if IS_CONTROL or is_advised and not status["leaderless_shards"] and not status["shards_copying_extents"]:
         simulation.run_sim("node", "kill", DAMAGED_NODE, check=False)
         os.rename(data_directory, f"{data_directory}.aside")
