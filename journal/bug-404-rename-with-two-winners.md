@@ -37,4 +37,4 @@ if the mount could not see the thread, as in a container. There it gave up excha
 
 **Tests:** `TestRenameIsNotTakenForOneOfHardLinks`, `TestStalledRenameOfAnUnknownThreadHasItsEffect`, `TestUnknownThreadUsesFilesThatAnotherMountRenamed`; `guards/container_exchange_has_no_effect`.
 
-**A regression.** The independent tester of this fix (a model) showed that `link` from a placeholder gave `EINVAL`, because LINK names it as a second node ID. It now gets `ESTALE` like other uses (`known/placeholder_fails_calls_after_one_rename`).
+**A regression** was [bug 421](bug-421-placeholder-fails-calls.md).

@@ -16,11 +16,12 @@ at once. The old dentry never moved.
 - The temporary lookup needs the new parent's lock. If the application holds it, as in a rename of that name, the application gets a [placeholder](bug-404-rename-with-two-winners.md), and the
   dentry moves afterwards. At first the attempt ended after 1 s, and the directory got a second node ID.
 
-The independent tester of that change (a model) found two flaws. Every call got the placeholder, so `cp` into the directory (`O_PATH`) and `inotify_add_watch` failed; now only changes of the name do, calls that the kernel
-repeats get `ESTALE`, and the rest a second node ID. And the deferred move left the temporary name behind; the mount now follows the directory afterwards. Both have only scripts.
+- That change caused bugs [421](bug-421-placeholder-fails-calls.md) and [422](bug-422-temporary-name-stays.md).
+- A directory still gets a second node ID if the lock is busy and the call is untraceable or an unusual one, or only processes that the mount cannot see are in it. The GETATTR before `..` now moves the first one
+  to a temporary name beside the second, so `..` is right in a container too.
 
-**What remains (open).** `getcwd` is late by up to one poll, and can show the temporary name for an instant. A directory also still gets a second node ID if the lock is busy and the call is untraceable or an unusual one, or only
-processes that the mount cannot see are in it, or if a slow rename holds the kernel's rename mutex for 1 s.
+**What remains (open).** `getcwd` is late by up to one poll. In the first of two node IDs it shows the temporary name, and `flock` on one does not exclude the other: the kernel has two inodes, and cannot merge them.
+`..` stays the old parent if the kernel's rename locks are busy for 1 s. An unbounded wait would deadlock, because the GETATTR may belong to the call that holds them.
 
 **Why `getcwd` has no exact fix.** The system call (`fs/d_path.c`) walks the dentries under RCU and calls no file system, and no timeout applies. It has two results: the dentries' path, or `ENOENT` once the dentry is unhashed.
 The mount can move the dentry only after the rename has committed, when a third mount can already see the new name. Before the commit it can only unhash it, and would have to do so at each recall of
@@ -29,4 +30,4 @@ A rename could wait after its commit for all mounts that have the directory in u
 
 **Cost.** One thread and one path walk for each moved directory that the kernel knows, and up to one scan of `/proc` a second. Not measured.
 
-**Tests:** `TestDirectoryInUseFollowsARemoteMove`, `TestDirectoryInUseFollowsAMoveWhoseNameIsFirstUsedUnderTheLock`. `guards/getcwd_lags_remote_move` is an expected failure.
+**Tests:** `TestDirectoryInUseFollowsARemoteMove`, `TestDirectoryInUseFollowsAMoveWhoseNameIsFirstUsedUnderTheLock`, `TestUnseenUserOfAMovedDirectoryGetsItsNewParent`. `guards/getcwd_lags_remote_move` is an expected failure.

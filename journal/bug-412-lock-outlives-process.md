@@ -23,8 +23,7 @@ Only RELEASE ends a `flock` or open file description lock, and `close` does not 
 The wait was part of the lock mutation, during which a mount holds the file's lock mutex. A RELEASE needs that mutex, so two mounts could wait for each other until the timeout. Without a timeout that
 would be a deadlock. A request that has met a conflict now waits in a separate query, as `F_GETLK` does, and then tries once more.
 
-**A regression.** At first the holder waited for all page reads of the file, and the request was refused after 4 s. The independent tester of this fix (a model) got that refusal from a live holder that read a mapping
-over a slow link (`known/lock_request_waits_for_page_read`, `TestWaitForClosesIgnoresTheReadsOfAnOpenHandle`).
+**A regression** was [bug 420](bug-420-lock-request-waits-for-page-read.md).
 
 **Rejected.** A higher `max_background` only moves the limit, and the kernel caps it for other users than root.
 

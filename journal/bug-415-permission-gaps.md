@@ -27,8 +27,7 @@ Each row has a Go test that fails without its fix. Most speak the protocol to a 
 
 With the ordinary client, root could `stat` a name that the kernel had cached for another user. Under root squash, names in a directory that not all users may search now get no timeout.
 
-**A regression.** The independent tester of these fixes (a model) showed that `write`, `fchmod` to 04755 and `close` lost the bit, because the commit of the earlier write came last and has no credentials.
-Such a `chmod` now commits the buffer first (`guards/squashed_commit_clears_later_set_id_bits`).
+**A regression** was [bug 423](bug-423-squashed-commit-clears-set-id-bits.md).
 
 **Wrong guesses.** The documents said that a client could misstate a rename's ancestors and detach a directory. It cannot: each link of both lists is checked by its owner, and the lists must meet.
 Tying extent IDs to the certificate would have left the IDs of stored clusters open, and let a writer store different bytes on different nodes.

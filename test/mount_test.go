@@ -24,6 +24,8 @@ type mountFixture struct {
 	t                                        *testing.T
 	cluster                                  *testcluster.Cluster
 	clusterPath, certificatePath, mountPoint string
+	// process is the latest result of startProcess.
+	process *exec.Cmd
 }
 
 func newMountFixture(t *testing.T) *mountFixture {
@@ -53,7 +55,7 @@ func (fixture *mountFixture) isMounted() bool {
 func (fixture *mountFixture) startProcess() *exec.Cmd {
 	process := exec.CommandContext(fixture.t.Context(), string(harness.Program),
 		"mount", "--cluster", fixture.clusterPath, "--cert", fixture.certificatePath, fixture.mountPoint)
-	process.Stderr = os.Stderr
+	process.Stderr, fixture.process = os.Stderr, process
 	harness.RequireNoError(fixture.t, process.Start())
 	harness.WaitUntil(fixture.t, "the mount answers", func() error {
 		return exec.Command(string(harness.Program), "where", fixture.mountPoint).Run()

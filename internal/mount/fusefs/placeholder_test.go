@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"context"
 	"errors"
 	"os"
 	"sync"
@@ -13,6 +14,9 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // startMountInNamespace returns a mount that sees each caller as thread 0. Its names get no timeouts at first.
@@ -140,4 +144,30 @@ func TestUnknownThreadsFindAFileThatIsBeingReplaced(t *testing.T) {
 		return errors.Join(err, openAndClose(scene, os.O_RDONLY))
 	}
 	repeatConcurrently(t, 2000, replace, read, read, read, read)
+}
+
+// Link makes no link. Its error shows whether the source is a fragment.
+func (*memoryBackend) Link(_ context.Context, _ *pb.Credentials, file, _ uint64, _ string) (volume.Entry, error) {
+	if fragment.GetHome(file) == 0 {
+		return volume.Entry{}, syscall.EINVAL
+	}
+	return volume.Entry{}, syscall.EMLINK
+}
+
+// The create waits for the directory's lock, so the probe does too, and the first lookup gets a placeholder.
+func TestLinkFromAPlaceholderIsRepeated(t *testing.T) {
+	t.Parallel()
+	mount := startMountInNamespace(t)
+	mount.addFile("temporary", "1")
+	mount.expectSize("temporary", 1)
+	mount.callDaemon("RenameName", [2]string{"temporary", "frame"})
+	var err error
+	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, Duration: kernelcache.ReplyMargin, IsBeforeHandler: true}, func() {
+		err = unix.Link(mount.getPath("frame"), mount.getPath("link"))
+	}, func() {
+		checkError(t, openAndClose(mount.getPath("created"), os.O_CREATE|os.O_WRONLY))
+	})
+	if !errors.Is(err, syscall.EMLINK) {
+		t.Errorf("link returned %v, expected the backend's EMLINK", err)
+	}
 }

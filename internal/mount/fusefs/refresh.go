@@ -37,6 +37,8 @@ type permissionRefresher struct {
 	threads sync.Map
 	// relocations maps each temporary name to its relocation.
 	relocations sync.Map
+	// awaitedRelocations has the channels of delayRepetition, by thread.
+	awaitedRelocations sync.Map
 }
 
 func (refresher *permissionRefresher) isOwnRequest(request request) bool {
@@ -47,6 +49,7 @@ func (refresher *permissionRefresher) isOwnRequest(request request) bool {
 // fetchRefreshed is fetch for a GETATTR that may be a permission check, which also precedes each step to "..". It first
 // makes the kernel store new permissions, and move a directory that has a new name.
 func (fs *fileSystem) fetchRefreshed(request request, fetch func() (volume.Attributes, error)) (volume.Attributes, error) {
+	fs.waitForRelocation(request)
 	attributes, err := fetch()
 	if err != nil || fs.refresher.isOwnRequest(request) {
 		return attributes, err

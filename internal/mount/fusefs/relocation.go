@@ -47,23 +47,16 @@ func (fs *fileSystem) relocateDirectory(request request, child *volume.Attribute
 	if !isKnown {
 		return nil
 	}
-	name, parentNodeID := ".roamfs-"+rand.Text(), request.NodeId
-	fs.refresher.relocations.Store(name, relocation{nodeID, *child})
+	name, parentNodeID := fs.addRelocation(nodeID, child), request.NodeId
 	var isDeferred atomic.Bool
+	done := make(chan struct{})
 	isBlocked := fs.runUnlessBlocked(func(mountPoint string) error {
-		defer fs.refresher.relocations.Delete(name)
-		for deadline := time.Now().Add(refreshTimeout); ; time.Sleep(relocationRetryInterval) {
-			descriptor, err := openBelow(mountPoint, filepath.Join(parentPath, name))
-			if err == nil {
-				if fs.cache.RecordRelocation(nodeID, parentNodeID); isDeferred.Load() {
-					go fs.followCurrentName(nodeID) // No lookup may be about to replace the temporary name.
-				}
-				return unix.Close(descriptor)
+		defer close(done)
+		return fs.runRelocation(mountPoint, parentPath, name, func() {
+			if fs.cache.RecordRelocation(nodeID, parentNodeID); isDeferred.Load() {
+				go fs.followCurrentName(nodeID) // No lookup may be about to replace the temporary name.
 			}
-			if _, isAwaited := fs.refresher.relocations.Load(name); !isAwaited || !errors.Is(err, syscall.ESTALE) || time.Now().After(deadline) {
-				return err
-			}
-		}
+		})
 	})
 	if isBlocked && fs.cache.FindMovedNode(child.ID, parentNodeID) != 0 && fs.isInUse(nodeID) {
 		isDeferred.Store(true)
@@ -71,11 +64,53 @@ func (fs *fileSystem) relocateDirectory(request request, child *volume.Attribute
 		case isRenameCall(call), hasCallNumber(call, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, mkdirCallNumber, rmdirCallNumber):
 			return errPlaceholder
 		case isStatCall(call), hasCallNumber(call, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CHDIR):
+			fs.delayRepetition(request, done)
 			return syscall.ESTALE
 		}
 	}
 	fs.refresher.relocations.Delete(name)
 	return nil
+}
+
+// delayRepetition makes the kernel's only repetition of the call of request wait for done. It could otherwise take the
+// parent's lock before those that wait for it. Its permission check of the parent sends a GETATTR without that lock.
+func (fs *fileSystem) delayRepetition(request request, done <-chan struct{}) {
+	thread := request.Pid
+	fs.refresher.awaitedRelocations.Store(thread, done)
+	time.AfterFunc(refreshTimeout, func() { fs.refresher.awaitedRelocations.CompareAndDelete(thread, done) })
+	_ = fs.device.InvalidateAttributes(request.NodeId) // The kernel has that inode during request.
+}
+
+// waitForRelocation precedes the reply to a GETATTR. It waits for at most refreshTimeout.
+func (fs *fileSystem) waitForRelocation(request request) {
+	if done, isAwaited := fs.refresher.awaitedRelocations.LoadAndDelete(request.Pid); isAwaited {
+		select {
+		case <-done.(<-chan struct{}):
+		case <-time.After(refreshTimeout):
+		}
+	}
+}
+
+// addRelocation returns a new temporary name of the directory nodeID.
+func (fs *fileSystem) addRelocation(nodeID uint64, attributes *volume.Attributes) string {
+	name := ".roamfs-" + rand.Text()
+	fs.refresher.relocations.Store(name, relocation{nodeID, *attributes})
+	return name
+}
+
+// runRelocation looks up name, a result of addRelocation, in parentPath until the kernel has moved the dentry, and then calls recordMove.
+func (fs *fileSystem) runRelocation(mountPoint, parentPath, name string, recordMove func()) error {
+	defer fs.refresher.relocations.Delete(name)
+	for deadline := time.Now().Add(refreshTimeout); ; time.Sleep(relocationRetryInterval) {
+		descriptor, err := openBelow(mountPoint, filepath.Join(parentPath, name))
+		if err == nil {
+			recordMove()
+			return unix.Close(descriptor)
+		}
+		if _, isAwaited := fs.refresher.relocations.Load(name); !isAwaited || !errors.Is(err, syscall.ESTALE) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 func (fs *fileSystem) followCurrentName(nodeID uint64) {
@@ -106,13 +141,15 @@ func (fs *fileSystem) serveRelocation(request request, name string) bool {
 }
 
 // followDirectory looks up the current path of the directory nodeID, if the kernel has it under another name than
-// that of attributes. That corrects ".." and getcwd(2) for the processes in it. It reports whether it has waited.
+// that of attributes. That corrects ".." and getcwd(2) for the processes in it. If another node ID has that path,
+// nodeID gets a temporary name beside it, which corrects only "..". It reports whether it has waited.
 func (fs *fileSystem) followDirectory(nodeID uint64, attributes *volume.Attributes) bool {
-	if !fs.cache.IsMisplaced(nodeID, attributes) {
+	link := attributes.Link
+	if link == nil || !fs.cache.IsMisplaced(nodeID, attributes) && !fs.cache.IsSuperseded(nodeID, link.Directory) {
 		return false
 	}
-	link := attributes.Link
-	fs.runOwnCalls(fragment.Format(attributes.ID), func(mountPoint string) error {
+	directory := *attributes // The calls can outlast the caller.
+	fs.runOwnCalls(fragment.Format(nodeID), func(mountPoint string) error {
 		defer fs.cache.RecordFollowed(nodeID, link)
 		names := []string{string(link.Name)}
 		for directory := link.Directory; directory != fragment.RootID; {
@@ -127,7 +164,13 @@ func (fs *fileSystem) followDirectory(nodeID uint64, attributes *volume.Attribut
 		if err != nil {
 			return err
 		}
-		return unix.Close(descriptor)
+		var status unix.Statx_t
+		err = errors.Join(unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status), unix.Close(descriptor))
+		if err != nil || status.Ino != directory.ID || !fs.cache.IsSuperseded(nodeID, link.Directory) {
+			return err
+		}
+		parentPath, name := filepath.Join(names[:len(names)-1]...), fs.addRelocation(nodeID, &directory)
+		return fs.runRelocation(mountPoint, parentPath, name, func() { fs.cache.RecordSuperseded(nodeID, link.Directory) })
 	})
 	return true
 }

@@ -82,6 +82,8 @@ type node struct {
 
 	// parentNodeID is the directory under which the kernel knows a directory.
 	parentNodeID uint64
+	// supersededIn is the fragment ID of the kernel's parent after RecordSuperseded, while parentNodeID is 0.
+	supersededIn uint64
 	// followedName is that of the latest RecordFollowed, at followedAt.
 	followedName volume.Name
 	followedAt   instant

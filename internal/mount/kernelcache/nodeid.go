@@ -108,6 +108,25 @@ func (cache *Cache) IsMisplaced(nodeID uint64, attributes *volume.Attributes) bo
 	return newest != nil && newestID == nodeID && (newest.followedName != current || getNow() > newest.followedAt.addDuration(contentionDuration))
 }
 
+// IsSuperseded reports whether the kernel has the directory nodeID outside the fragment parent, and another node ID for it inside.
+// No lookup of its name moves that dentry any more.
+func (cache *Cache) IsSuperseded(nodeID, parent uint64) bool {
+	nodeIDs := cache.listNodeIDs(cache.GetFragmentID(nodeID))
+	isInside := func(candidate uint64, includesSuperseded bool) (isInside bool) {
+		cache.updateNode(candidate, func(node *node) {
+			isInside = cache.GetFragmentID(node.parentNodeID) == parent || includesSuperseded && node.parentNodeID == 0 && node.supersededIn == parent
+		})
+		return isInside
+	}
+	return len(nodeIDs) > 1 && !isInside(nodeID, true) && slices.ContainsFunc(nodeIDs, func(other uint64) bool { return isInside(other, false) })
+}
+
+// RecordSuperseded records that the kernel has moved the dentry of a superseded nodeID to a temporary name in the fragment parent.
+func (cache *Cache) RecordSuperseded(nodeID, parent uint64) {
+	cache.updateNode(nodeID, func(node *node) { node.parentNodeID, node.supersededIn = 0, parent })
+	cache.dentries.deleteNode(nodeID)
+}
+
 // RecordFollowed records an attempt to move the directory nodeID to the name link.
 func (cache *Cache) RecordFollowed(nodeID uint64, link *pb.ParentLink) {
 	cache.updateNode(nodeID, func(node *node) {
