@@ -1,14 +1,17 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/client"
 	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 )
 
 func TestCloseSavesEachWriteThatSucceeds(t *testing.T) {
@@ -84,4 +87,78 @@ func TestReadAndCloseReportALostLock(t *testing.T) {
 		t.Errorf("Read returned %d bytes, expected 0", length)
 	}
 	requireError(t, holder.Close(), syscall.EIO)
+}
+
+func TestCloseLeavesNoLockOfAConcurrentCall(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Options{SiteCount: 1, ShardCount: 2}), t.Context()
+	closed, err := client.Dial(getConfig(cluster, 1), client.Options{})
+	requireSuccess(t, err)
+	const fileCount = 100
+	var started, finished sync.WaitGroup
+	for index := range fileCount {
+		file := openFile(t, closed, fmt.Sprint("/file", index), os.O_RDWR|os.O_CREATE)
+		started.Add(1)
+		finished.Go(func() {
+			reportStart := sync.OnceFunc(started.Done)
+			defer reportStart()
+			for file.TryLock(client.LockExclusive) == nil {
+				reportStart()
+			}
+		})
+	}
+	started.Wait()
+	requireSuccess(t, closed.Close(ctx))
+	finished.Wait()
+	successor := dialSite(t, cluster, 1)
+	for index := range fileCount {
+		start := time.Now()
+		requireSuccess(t, openFile(t, successor, fmt.Sprint("/file", index), os.O_RDWR).TryLock(client.LockExclusive))
+		if duration := time.Since(start); duration >= lease.Duration/2 {
+			t.Fatalf("the lock of file %d took %v, expected no wait for a fence", index, duration)
+		}
+	}
+}
+
+func TestCloseReleasesLocksAfterTheLastChange(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Options{SiteCount: 2, ShardCount: 2}), t.Context()
+	successor, far := dialSite(t, cluster, 1), dialSite(t, cluster, 2)
+	closed, err := client.Dial(getConfig(cluster, 1), client.Options{})
+	requireSuccess(t, err)
+	requireSuccess(t, far.WriteFile(ctx, "/remote", nil, 0o644))
+	requireSuccess(t, far.Hold(ctx, "/remote", far.GetSite(), nil))
+	locked := openFile(t, closed, "/file", os.O_RDWR|os.O_CREATE)
+	requireSuccess(t, locked.TryLock(client.LockExclusive))
+	next := openFile(t, successor, "/file", os.O_RDWR)
+	// In the cut, the save of this write keeps Close busy for seconds.
+	_, err = openFile(t, closed, "/remote", os.O_WRONLY).Write([]byte("unsaved"))
+	requireSuccess(t, err)
+	cluster.SetSiteDown(2, true)
+	defer cluster.SetSiteDown(2, false)
+	closeResult := make(chan error, 1)
+	go func() { closeResult <- closed.Close(ctx) }()
+
+	requireSuccess(t, next.Lock(ctx, client.LockExclusive))
+	_, err = next.Write([]byte("saved"))
+	requireSuccess(t, err)
+	requireSuccess(t, next.Sync())
+	if locked.Truncate(0) == nil || closed.Remove(ctx, "/file") == nil {
+		t.Error("a change succeeded after Close had released the lock")
+	}
+	requireError(t, <-closeResult, syscall.EHOSTUNREACH)
+	requireContent(t, successor, "/file", []byte("saved"))
+}
+
+func TestLockWithAnEndedContextKeepsTheEarlierLock(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{SiteCount: 1, ShardCount: 2})
+	first := openFile(t, dialSite(t, cluster, 1), "/file", os.O_RDWR|os.O_CREATE)
+	second := openFile(t, dialSite(t, cluster, 1), "/file", os.O_RDWR)
+	requireSuccess(t, first.TryLock(client.LockShared))
+	requireSuccess(t, second.TryLock(client.LockShared))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	requireError(t, first.Lock(ended, client.LockExclusive), context.Canceled)
+	requireError(t, second.TryLock(client.LockExclusive), syscall.EAGAIN)
 }

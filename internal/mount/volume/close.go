@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,11 +17,33 @@ import (
 func (volume *Volume) Close(ctx context.Context) error {
 	volume.isClosing.Store(true)
 	defer context.AfterFunc(ctx, volume.stopBackground)()
+	err := volume.releaseAll(releaseWriter)
+	// A lock can guard any file or name, so no change may take effect after the first is released.
+	isIdle := volume.mutationSlots.Acquire(volume.background, math.MaxInt64) == nil
+	volume.refusesMutations.Store(true)
+	if isIdle {
+		volume.mutationSlots.Release(math.MaxInt64)
+	}
+	volume.session.SettleAll(volume.background) // A later client could not.
+	err = cmp.Or(err, volume.releaseAll(func(state *inodeState) error {
+		return volume.releaseLocks(state, func(lockOwner, *Handle) bool { return true })
+	}))
+	for _, loss := range volume.unreportedLosses.Range {
+		err = cmp.Or(err, loss.(error))
+	}
+	volume.stopBackground()
+	volume.prefetcher.Close()
+	volume.session.Close()
+	return err
+}
+
+// releaseAll calls release for each inode in use, and returns the first error with its path.
+func (volume *Volume) releaseAll(release func(*inodeState) error) error {
 	var group errgroup.Group
 	group.SetLimit(maxBackgroundConcurrency)
 	for _, state := range volume.states.listStates() {
 		group.Go(func() error {
-			err := volume.releaseInode(state)
+			err := release(state)
 			if err != nil {
 				path := volume.session.FormatPath(state.id)
 				volume.logger.Error("could not save or release a file at the close", "path", path, "error", err)
@@ -29,25 +52,17 @@ func (volume *Volume) Close(ctx context.Context) error {
 			return err
 		})
 	}
-	err := group.Wait()
-	for _, loss := range volume.unreportedLosses.Range {
-		err = cmp.Or(err, loss.(error))
-	}
-	volume.session.SettleAll(volume.background) // A later client could not.
-	volume.stopBackground()
-	volume.prefetcher.Close()
-	volume.session.Close()
-	return err
+	return group.Wait()
 }
 
-func (volume *Volume) releaseInode(state *inodeState) (err error) {
+func releaseWriter(state *inodeState) (err error) {
 	if writer := state.fileWriter.Load(); writer != nil {
 		err = writer.runCommit(commitAndRelease)
 	}
 	if writer := state.directoryWriter.Load(); writer != nil {
 		err = writer.runRelease()
 	}
-	return cmp.Or(err, volume.releaseLocks(state, func(lockOwner, *Handle) bool { return true }))
+	return err
 }
 
 // checkOpen must be called under the operation lock by whatever buffers a change, because Close takes that lock only once.

@@ -52,6 +52,9 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 	if fragment.IsSealed(handle.state.id) {
 		return checkSealedLock(lock)
 	}
+	if wait && lock.Type != pb.LockType_LOCK_TYPE_UNLOCK && ctx.Err() != nil {
+		return session.NewInterruptError(ctx)
+	}
 	if err := handle.volume.commitCreates(handle.state.id); err != nil {
 		return err
 	}
@@ -132,6 +135,9 @@ func (handle *Handle) attemptLock(lock *pb.Lock, isBlocking, mayQueue bool) erro
 			err = handle.volume.sendLock(handle.state, lock, holder, false)
 		}
 		return cmp.Or(handle.getLockFailure(), err)
+	}
+	if err := handle.volume.checkOpen(); err != nil {
+		return err // Close takes the table's mutex only once.
 	}
 	if handle.isConvertingLostLock(lock) {
 		return errLockLost

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/blockcache"
@@ -75,6 +78,9 @@ type Volume struct {
 
 	// isClosing is set at the start of Close. Nothing enters a buffer afterwards.
 	isClosing atomic.Bool
+	// mutationSlots counts the calls of sendMutation in progress. Close sets refusesMutations once they have ended.
+	mutationSlots    *semaphore.Weighted
+	refusesMutations atomic.Bool
 	// unreportedLosses maps each *Handle whose writes were discarded to the error, until a Sync or a close of it has returned that.
 	unreportedLosses sync.Map
 
@@ -111,6 +117,7 @@ func New(config Config) *Volume {
 		config.Invalidator = nullInvalidator{}
 	}
 	volume := &Volume{config: config, logger: config.Connection.GetLogger()}
+	volume.mutationSlots = semaphore.NewWeighted(math.MaxInt64)
 	volume.contendedFiles, _ = lru.New[uint64, struct{}](maxContendedFileCount) // It fails only for a size below 1.
 	volume.background, volume.stopBackground = context.WithCancel(context.Background())
 	volume.usage.recentFiles = make([]atomic.Uint64, max(config.MetadataCacheBytes/cacheBytesPerRecentFile, 1))
@@ -219,6 +226,15 @@ func (volume *Volume) convertExtentError(ctx context.Context, file uint64, err e
 func (volume *Volume) sendMutation(ctx context.Context, mutation *pb.Mutation) (*pb.Reply, error) {
 	if err := checkUnsealed(mutation); err != nil {
 		return nil, err
+	}
+	if mutation.GetUpdate().GetCommitWrite() == nil { // A mutation in progress can wait for the release of a write lease.
+		if volume.mutationSlots.Acquire(ctx, 1) != nil {
+			return nil, session.NewInterruptError(ctx)
+		}
+		defer volume.mutationSlots.Release(1)
+		if volume.refusesMutations.Load() {
+			return nil, session.ErrClosed
+		}
 	}
 	if mutation.GetUpdate().GetWriteThrough() != nil { // Other mounts can read it before its reply has arrived.
 		return volume.session.MutateWithRecall(ctx, mutation)
