@@ -67,6 +67,7 @@ type Device struct {
 	// relayDescriptor is the relay's descriptor of the connection.
 	relayDescriptor int
 	background      backgroundCounts
+	mountClone      mountClone
 }
 
 // Mount mounts an empty FUSE file system whose permissions the kernel checks. Calls on it block until Serve.

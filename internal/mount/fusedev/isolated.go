@@ -3,6 +3,7 @@ package fusedev
 import (
 	"fmt"
 	"runtime"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,32 +12,55 @@ import (
 // table with the process and has no descriptor of the device. If the process is killed during such a call,
 // the connection therefore ends, and with it the call. A descriptor that use opens is valid only within it.
 func (device *Device) UseOwnMount(use func(mountPoint string) error) error {
+	return device.runIsolated(false, use)
+}
+
+// UseOwnRoot is UseOwnMount with a path of the root that can be a symbolic link, and that a lazy unmount after RetainRoot leaves valid.
+func (device *Device) UseOwnRoot(use func(rootPath string) error) error {
+	return device.runIsolated(true, use)
+}
+
+func (device *Device) runIsolated(usesClone bool, use func(rootPath string) error) error {
 	result := make(chan error, 1)
 	go func() {
 		runtime.LockOSThread()
 		if unix.Gettid() == unix.Getpid() { // The runtime never ends the main thread.
 			defer runtime.UnlockOSThread()
-			result <- device.UseOwnMount(use)
+			result <- device.runIsolated(usesClone, use)
 			return
 		}
 		// The thread stays locked, so it ends with this goroutine.
-		err := device.useDescriptor(func(int) error { return device.isolateThread() })
+		var rootPath string
+		err := device.useDescriptor(func(int) (err error) {
+			rootPath, err = device.isolateThread(usesClone)
+			return err
+		})
 		if err == nil {
-			err = use(device.mountPoint)
+			err = use(rootPath)
 		}
 		result <- err
 	}()
 	return <-result
 }
 
-func (device *Device) isolateThread() error {
-	if err := unix.Unshare(unix.CLONE_FILES); err != nil {
-		return fmt.Errorf("unshare(CLONE_FILES): %w", err)
+func (device *Device) isolateThread(usesClone bool) (rootPath string, err error) {
+	clone := &device.mountClone
+	clone.mutex.Lock()
+	cloneDescriptor, hasClone := clone.descriptor, clone.isOpen
+	err = unix.Unshare(unix.CLONE_FILES)
+	if clone.mutex.Unlock(); err != nil {
+		return "", fmt.Errorf("unshare(CLONE_FILES): %w", err)
 	}
-	for _, descriptor := range append([]int{device.descriptor, device.relayDescriptor}, device.clones...) {
+	rootPath, unused := device.mountPoint, append([]int{device.descriptor, device.relayDescriptor}, device.clones...)
+	if hasClone && usesClone {
+		rootPath = "/proc/thread-self/fd/" + strconv.Itoa(cloneDescriptor)
+	} else if hasClone {
+		unused = append(unused, cloneDescriptor)
+	}
+	for _, descriptor := range unused {
 		if err := unix.Close(descriptor); err != nil {
-			return fmt.Errorf("close a thread's copy of %s: %w", devicePath, err)
+			return "", fmt.Errorf("close a thread's copy of descriptor %d: %w", descriptor, err)
 		}
 	}
-	return nil
+	return rootPath, nil
 }

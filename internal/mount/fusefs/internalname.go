@@ -158,8 +158,8 @@ func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64)) (
 	defer removeName()
 	result := make(chan error, 2)
 	go func() {
-		result <- fs.device.UseOwnMount(func(mountPoint string) error {
-			path := filepath.Join(mountPoint, name)
+		result <- fs.device.UseOwnRoot(func(rootPath string) error {
+			path := filepath.Join(rootPath, name)
 			size, err := getKernelSize(unix.AT_FDCWD, path)
 			if err != nil {
 				return err
@@ -188,8 +188,8 @@ func (backend cacheBackend) UseInode(file uint64, admitReply func() bool, use fu
 		return nil
 	})
 	defer removeName()
-	return backend.fs.device.UseOwnMount(func(mountPoint string) error {
-		path := filepath.Join(mountPoint, name)
+	return backend.fs.device.UseOwnRoot(func(rootPath string) error {
+		path := filepath.Join(rootPath, name)
 		descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return os.NewSyscallError("open", err)

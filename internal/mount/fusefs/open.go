@@ -85,6 +85,9 @@ func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, 
 		IsWritable:   !isReadOnly(flags), MayStore: flags&syscall.O_ACCMODE == syscall.O_RDWR,
 		IsCreated: request.Opcode == fusedev.OpCreate, Opener: procfs.Thread(request.Pid),
 	}}
+	if !fragment.IsSealed(attributes.ID) {
+		fs.device.RetainRoot()
+	}
 	isContended := grant.Open(attributes, file.kind)
 	if attributes.IsSealed { // It has no writers and no recorded locks.
 		return fuse.OpenOut{Fh: number, OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
@@ -171,5 +174,8 @@ func (fs *fileSystem) releaseFile(request request) error {
 	}
 	fs.cache.Release(request.id, file.kind)
 	fs.files.removeHandle(input.Fh)
+	if !fragment.IsSealed(request.id) {
+		fs.device.ReleaseRoot()
+	}
 	return nil
 }
