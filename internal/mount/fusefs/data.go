@@ -71,6 +71,11 @@ func (fs *fileSystem) writeFile(request request) error {
 		ctx = unprivilegedWrite
 	}
 	ctx = fs.files.getState(input.Fh).lockOptions.applyToAccess(ctx)
+	ctx, finishPart, err := fs.beginWritePart(ctx, request, input, len(data))
+	if err != nil {
+		return err
+	}
+	defer finishPart()
 	write := fs.cache.BeginWrite(request.id, request.Pid, input.Offset, len(data), input.Flags&syscall.O_APPEND != 0)
 	offset, err := fs.storeWrite(volume.WithWriteHook(ctx, write), request, input, data, write)
 	if err != nil {

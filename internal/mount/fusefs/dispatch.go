@@ -39,6 +39,8 @@ type fileSystem struct {
 	lookahead      *lookahead.Workers
 	// requiredChildren maps a directoryUser to its requiredChild.
 	requiredChildren sync.Map
+	// splitWrites maps a file to its *splitWrite.
+	splitWrites sync.Map
 	// checkSquashedAccess is nil without root squash.
 	checkSquashedAccess AccessCheck
 }
@@ -126,6 +128,7 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	if operation.locksDirectory || message.Opcode == fusedev.OpGetattr || message.Opcode == fusedev.OpOpen || message.Opcode == fusedev.OpOpendir {
 		fs.cache.RecordCaller(request.getThread())
 	}
+	fs.checkSplitWriteEnd(request)
 	err := fs.checkRequestAccess(request)
 	if err == nil {
 		err = fs.checkLockOwner(request)

@@ -79,6 +79,7 @@ func (fs *fileSystem) removeXattr(request request) error {
 	if name.Name == lockXattrName { // An asynchronous write can have released the lock before its request is served.
 		request.WaitForLowerWrites(math.MaxInt64)
 	}
+	fs.endSplitWrite(request.id)
 	return fs.changeXattr(request, &pb.SetXattr{Name: []byte(name.Name), Remove: true})
 }
 

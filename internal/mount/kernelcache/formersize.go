@@ -146,3 +146,6 @@ func (cache *Cache) waitForSubmittedWrites(waitForLock func() (uint64, error)) (
 	}
 	return 0, errBacklog
 }
+
+// StartLockWait is startLockWait for the end of a write that the kernel has split.
+func (cache *Cache) StartLockWait(file uint64) <-chan struct{} { return cache.startLockWait(file) }

@@ -51,8 +51,12 @@ func (writer *fileWriter) commitInBackground() {
 	mode, delay := commitAndRelease, commitInterval
 	if writer.pending != nil && !writer.isUncertain {
 		mode, delay = commitCreateOnly, commitInterval-createDelay
+	} else if writer.isReleaseDue() {
+		writer.split.dueFence = 0
 	} else if writer.hasUnsavedState() {
 		mode = commitAndKeep
+	} else {
+		mode = writer.getReleaseMode()
 	}
 	// Handles learn of lost bytes from their failure field, and of a refusal from their own commit.
 	if err := writer.commitBuffer(mode); writer.Fence != 0 && !session.IsOutcomeUnknown(err) {

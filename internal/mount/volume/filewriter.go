@@ -59,6 +59,7 @@ type fileWriter struct {
 	// lastChange is when the previous change returned. runLength counts the latest changes that were less than maxStreamGap apart.
 	lastChange clock.Instant
 	runLength  int
+	split      splitWriteState
 }
 
 func (volume *Volume) getFileWriter(state *inodeState) *fileWriter {
@@ -158,8 +159,12 @@ func (writer *fileWriter) viewBuffer(ctx context.Context, query session.Query, c
 // changeBuffer acquires the write lease if necessary, and calls change under mutex with the
 // committed inode. With isLeaseOptional, it can fail with errContended. The caller holds operation.
 func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, isLeaseOptional bool, change func(base *pb.Inode) error) error {
+	mayContinue, err := writer.beginWritePart(ctx)
+	if err != nil {
+		return err
+	}
 	for {
-		if err := writer.prepareChange(ctx, handle, isLeaseOptional); err != nil {
+		if err := writer.prepareChange(ctx, handle, isLeaseOptional && !mayContinue); err != nil {
 			return err
 		}
 		if err := getMandatoryAccess(ctx, writer.state.id).fetchLocks(ctx, writer.volume, writer.state.id); err != nil {
@@ -179,7 +184,7 @@ func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, isLe
 			// The read lease is withheld for another mount's mutation, which may be waiting for the
 			// write lease. The change needs none if it is committed before it is acknowledged.
 			RunWriteHook(ctx)
-			return cmp.Or(writer.applyChange(handle, unleased, change), writer.commitBuffer(commitAndRelease))
+			return cmp.Or(writer.applyChange(handle, unleased, change), writer.commitBuffer(writer.getReleaseMode()))
 		}
 	}
 }

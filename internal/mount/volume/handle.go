@@ -148,7 +148,7 @@ func (handle *Handle) saveWrites() error {
 	defer writer.operation.Unlock()
 	var err error
 	if writer.hasUnsavedState() {
-		err = writer.commitOrDiscard(commitAndRelease)
+		err = writer.commitOrDiscard(writer.getReleaseMode())
 		handle.hasRefusedClose.Store(session.IsOutcomeUnknown(err))
 	} else if writer.Fence != 0 {
 		writer.setTimer(releaseDelay)

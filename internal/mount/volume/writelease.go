@@ -151,7 +151,7 @@ func (volume *Volume) startRelease(id, fence uint64) {
 			lease, release = &writer.writeLease, writer.releaseLease
 		} else {
 			writer := volume.getFileWriter(state)
-			lease, release = &writer.writeLease, func() error { return writer.commitBuffer(commitAndRelease) }
+			lease, release = &writer.writeLease, func() error { return writer.commitBuffer(writer.getReleaseMode()) }
 		}
 		if !lease.checkAdopted(fence) {
 			_, _ = volume.sendCommit(id, &pb.CommitWrite{Fence: fence, Release: true})

@@ -1,0 +1,65 @@
+package volume
+
+import "context"
+
+// SplitWrite is a call whose bytes arrive in several writes. The write lease is kept until it has ended, so no other mount
+// reads or writes between them. A write without it that has a WriteHook ends it too.
+type SplitWrite interface {
+	// HasEnded reports whether no further write belongs to the call.
+	HasEnded() bool
+	// WaitForEnd returns once HasEnded is true.
+	WaitForEnd()
+}
+
+type splitWriteKey struct{}
+
+// WithSplitWrite returns a context for a write after which another one of call may follow.
+func WithSplitWrite(ctx context.Context, call SplitWrite) context.Context {
+	return context.WithValue(ctx, splitWriteKey{}, call)
+}
+
+// splitWriteState is guarded by writeLease.operation.
+type splitWriteState struct {
+	// call is that of the latest write, or nil. awaitedCall is the latest one that has deferred a release.
+	call, awaitedCall SplitWrite
+	// dueFence is the lease whose release was deferred.
+	dueFence uint64
+}
+
+// getReleaseMode returns commitAndRelease, unless that release must follow a SplitWrite. The caller holds operation.
+func (writer *fileWriter) getReleaseMode() commitMode {
+	call, fence := writer.split.call, writer.Fence
+	if call == nil || call.HasEnded() || writer.isUncertain {
+		return commitAndRelease
+	}
+	if writer.split.dueFence = fence; writer.split.awaitedCall != call {
+		writer.split.awaitedCall = call
+		go func() {
+			call.WaitForEnd()
+			writer.operation.Lock()
+			defer writer.operation.Unlock()
+			if writer.Fence == fence {
+				writer.setTimer(0)
+			}
+		}()
+	}
+	return commitAndKeep
+}
+
+// isReleaseDue reports whether a release was deferred for a call that has ended. The caller holds operation.
+func (writer *fileWriter) isReleaseDue() bool {
+	return writer.Fence != 0 && writer.Fence == writer.split.dueFence && (writer.split.call == nil || writer.split.call.HasEnded())
+}
+
+// beginWritePart precedes each change of the buffer, and reports whether another part may follow. The caller holds operation.
+func (writer *fileWriter) beginWritePart(ctx context.Context) (mayContinue bool, err error) {
+	if getWriteHook(ctx) == nil {
+		return false, nil
+	}
+	if writer.isReleaseDue() { // A series of calls would otherwise keep the lease for good.
+		writer.split.dueFence = 0
+		err = writer.commitOrDiscard(commitAndRelease)
+	}
+	writer.split.call, mayContinue = ctx.Value(splitWriteKey{}).(SplitWrite)
+	return mayContinue, err
+}
