@@ -45,6 +45,11 @@ func (distribution Distribution) addSealedNode(node *pb.Grant, seal *pb.Seal) {
 
 func addStoredBytes(bytesBySite map[uint32]uint64, grant *pb.Grant) {
 	bytesBySite[grant.OwnerSite] += uint64(grant.Inode.InlineLength)
+	for site, byteCount := range grant.OmittedBytesBySite {
+		if byteCount > 0 {
+			bytesBySite[uint32(site)] += byteCount
+		}
+	}
 	for _, slice := range grant.Inode.Slices {
 		bytesBySite[slice.Extent.GetSite()] += uint64(slice.Length)
 	}
@@ -52,7 +57,7 @@ func addStoredBytes(bytesBySite map[uint32]uint64, grant *pb.Grant) {
 
 // Locate returns the location of id. It does not count as use.
 func (volume *Volume) Locate(ctx context.Context, id uint64) (Location, error) {
-	reply, err := volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{fragment.GetFragmentID(id)}, ExplainPlacement: true})
+	reply, err := volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{fragment.GetFragmentID(id)}, ExplainPlacement: true, SumsSlices: true})
 	if err != nil {
 		local, err := volume.inspectLocalCopy(ctx, fragment.GetFragmentID(id), err)
 		if err != nil {

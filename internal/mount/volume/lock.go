@@ -88,7 +88,16 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 			table.mutex.Unlock()
 		}
 	}
+	if err != nil {
+		go handle.volume.withdrawLockRequest(handle.state.id, awaited.CloneVT())
+	}
 	return err
+}
+
+// withdrawLockRequest removes awaited, which it changes, from the owner's queue. After a failure, its position expires.
+func (volume *Volume) withdrawLockRequest(file uint64, awaited *pb.Lock) {
+	awaited.Type = pb.LockType_LOCK_TYPE_UNLOCK
+	_, _ = volume.inspectBatch(volume.background, &pb.Inspect{Fragments: []uint64{file}, AwaitedLock: awaited})
 }
 
 // tryLock gives EAGAIN only for a lock whose descriptor was open during the call. It waits for the holders without

@@ -114,6 +114,24 @@ func TestWaitersOfTwoSitesGetALockInOrder(t *testing.T) {
 	}
 }
 
+func TestInterruptedWaiterLeavesTheQueue(t *testing.T) {
+	const exclusive = pb.LockType_LOCK_TYPE_EXCLUSIVE
+	_, near, _ := startTwoSites(t)
+	ctx, holder := t.Context(), near.createFile(fragment.RootID, "lock", nil)
+	requireErrno(t, holder.SetLock(ctx, newByteLock(1, 0, exclusive), false), 0)
+	pollTurn := func(owner uint64) error {
+		awaited := newByteLock(owner, 0, exclusive)
+		awaited.Mount = near.session.GetMountID()
+		_, err := near.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{holder.GetFile()}, AwaitedLock: awaited})
+		return err
+	}
+	waitContext, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	requireErrno(t, holder.SetLock(waitContext, newByteLock(2, 0, exclusive), true), syscall.EINTR)
+	requireErrno(t, holder.SetLock(ctx, newUnlock(lockOwner{id: 1}), false), 0)
+	requireErrno(t, pollTurn(3), 0) // A remaining position would outlast this poll.
+}
+
 func TestBlockedWaiterDoesNotDelayAnUpgrade(t *testing.T) {
 	_, near, far := startTwoSites(t)
 	ctx := t.Context()

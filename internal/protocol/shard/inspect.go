@@ -16,10 +16,11 @@ type inspector struct {
 	locks    *lockQueue
 	executor *executor
 	placer   *placer
+	scanner  *sliceScanner
 }
 
 func newInspector(term *termContext, resolver *intentResolver, locks *lockQueue, executor *executor, placer *placer) *inspector {
-	return &inspector{termContext: term, resolver: resolver, locks: locks, executor: executor, placer: placer}
+	return &inspector{termContext: term, resolver: resolver, locks: locks, executor: executor, placer: placer, scanner: newSliceScanner(term)}
 }
 
 func (inspector *inspector) serveInspect(request *pb.Message) *pb.Reply {
@@ -35,23 +36,32 @@ func (inspector *inspector) serveInspect(request *pb.Message) *pb.Reply {
 	if operation := request.GetInspect().GetTestedOperation(); operation != nil {
 		return replyOrSuccess(inspector.executor.checkConflictSites(request.Fragment, operation))
 	}
+	var scan *sliceScan
+	if request.GetInspect().GetSumsSlices() && inspector.view.GetHeader(request.Fragment).GetOmittedSliceCount() > maxUnrequestedSliceCount {
+		scan = inspector.scanner.scanFile(request.Fragment)
+		if inspector.waitForLeaderLease(); !inspector.view.IsOwned(request.Fragment) {
+			return makeCode(pb.Code_CODE_NOT_OWNER)
+		}
+	}
 	reply := new(pb.Reply)
 	if request.GetInspect().GetExplainPlacement() {
-		if inode := inspector.view.GetInode(request.Fragment); inode != nil {
+		if inode := inspector.view.GetHeader(request.Fragment); inode != nil {
 			reply.Placement = inspector.placer.explainPlacement(inode)
 		}
 	}
-	byteCount, getInode := 0, inspector.view.GetInode
-	if request.GetInspect().GetTestedLock() != nil || request.GetInspect().GetAwaitedLock() != nil {
-		getInode = inspector.view.GetHeader
-	}
+	byteCount, needsSlices := 0, request.GetInspect().GetTestedLock() == nil && request.GetInspect().GetAwaitedLock() == nil
 	for _, id := range request.GetInspect().Fragments {
 		if byteCount >= maxInspectBytes {
 			break
 		}
-		if inode := getInode(id); inode != nil {
-			byteCount += inode.SizeVT()
+		if inode := inspector.view.GetHeader(id); inode != nil {
 			grant := &pb.Grant{Inode: inode, OwnerSite: inspector.config.Site}
+			if id == request.Fragment && scan.isCurrent(inode) && inode.OmittedSliceCount > 0 {
+				grant.OmittedBytesBySite = scan.bytesBySite
+			} else if needsSlices {
+				inspector.addReplySlices(inode)
+			}
+			byteCount += inode.SizeVT()
 			if attempt := inspector.placer.moves[id]; attempt != nil {
 				grant.DestinationSite = attempt.channel.site
 			}

@@ -18,7 +18,7 @@ const (
 	// lockPollTimeout is how long one request waits for its turn.
 	lockPollTimeout = time.Second
 	// lockTicketTimeout is how long a waiter keeps its position between two requests, besides the round trip.
-	// A waiter that was interrupted delays the next one by as much.
+	// A waiter whose mount has died delays the next one by as much.
 	lockTicketTimeout = 500 * time.Millisecond
 )
 
@@ -83,6 +83,11 @@ func (queue *lockQueue) removeLockTickets(file uint64, granted *pb.Lock) []*lock
 
 // waitForLockTurn serves Inspect.awaited_lock of a mount at site.
 func (queue *lockQueue) waitForLockTurn(file uint64, requested *pb.Lock, waited time.Duration, site uint32) (failure *pb.Reply) {
+	if requested.Type == pb.LockType_LOCK_TYPE_UNLOCK {
+		queue.removeLockTickets(file, requested)
+		queue.changed.Notify(file)
+		return nil
+	}
 	tickets := queue.removeLockTickets(file, nil)
 	index := slices.IndexFunc(tickets, func(ticket *lockTicket) bool { return isSameLockRequest(ticket.lock, requested) })
 	if index < 0 {

@@ -155,7 +155,11 @@ func (server *readServer) waitUntilReadable(request *pb.Message) (inode *pb.Inod
 		case inode.Writer == nil && read.MayOmitSlices && inode.OmittedSliceCount > maxUnrequestedSliceCount:
 			return inode, intents, nil
 		case inode.Writer == nil || inode.Writer.Mount == getReader(request):
-			return server.view.AddSlices(inode), intents, nil
+			delay := server.nextSliceLoad.Sub(server.env.Now())
+			if inode.OmittedSliceCount <= maxUnrequestedSliceCount || delay <= 0 {
+				return server.addReplySlices(inode), intents, nil
+			}
+			server.scheduler.Sleep(delay)
 		case request.Class >= pb.Class_CLASS_PREFETCH:
 			return nil, nil, makeErrno(syscall.EBUSY) // A prefetch must not interrupt a writer.
 		case server.isIndependentOfCreates(id, read):

@@ -19,6 +19,8 @@ type sliceScan struct {
 	epoch, version uint64
 	// foreignSites has, by extent, the mask of the sites other than the owner that its slices name.
 	foreignSites map[fragment.ExtentID]uint32
+	// bytesBySite sums the lengths of the slices. Its index is the site of their extent.
+	bytesBySite []uint64
 }
 
 // isCurrent reports whether scan, which may be nil, describes the file with header.
@@ -74,7 +76,11 @@ func (scanner *sliceScanner) scanFile(file uint64) *sliceScan {
 			return scan
 		}
 		for _, slice := range listed {
-			if site := slice.Extent.Site; site != scanner.config.Site {
+			site := slice.Extent.Site
+			for len(scan.bytesBySite) <= int(site) {
+				scan.bytesBySite = append(scan.bytesBySite, 0)
+			}
+			if scan.bytesBySite[site] += uint64(slice.Length); site != scanner.config.Site {
 				scan.foreignSites[fragment.GetExtentID(slice.Extent)] |= 1 << site
 			}
 		}

@@ -36,6 +36,8 @@ type termContext struct {
 	proposals    proposalQueue
 	// resumeTasks runs the tasks that a callback of env has woken.
 	resumeTasks func()
+	// nextSliceLoad is when a read may next load the slices of a large file. Other requests run until then.
+	nextSliceLoad clock.Instant
 }
 
 // leaderLeasePollInterval applies only while the leader lease has lapsed.

@@ -3,11 +3,14 @@ package state
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sort"
 	"syscall"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -48,6 +51,27 @@ func (view View) AddSlices(header *pb.Inode) *pb.Inode {
 			return true
 		})
 	}
+	return header
+}
+
+// AddEncodedSlices is AddSlices for a header with pages that is only sent. It copies the stored bytes into the raw fields
+// of header, so Inode.Slices is empty until the receiver decodes it.
+func (view View) AddEncodedSlices(header *pb.Inode) *pb.Inode {
+	const typicalSliceBytes = 48
+	message := header.ProtoReflect()
+	field, encoded := message.Descriptor().Fields().ByName("slices").Number(), make([]byte, 0, typicalSliceBytes*header.OmittedSliceCount)
+	view.rows.Scan(makeRowKey(header.Id, rowSlicePage), nil, func(_, page []byte) bool {
+		for len(page) > 0 {
+			number, _, length := protowire.ConsumeField(page)
+			if length < 0 {
+				panic(fmt.Errorf("decode a stored slice page: %w", protowire.ParseError(length))) // As in decodeRow.
+			}
+			encoded, page = append(protowire.AppendTag(encoded, field, protowire.BytesType), page[protowire.SizeTag(number):length]...), page[length:]
+		}
+		return true
+	})
+	message.SetUnknown(append(encoded, message.GetUnknown()...))
+	header.OmittedSliceCount = 0
 	return header
 }
 

@@ -1591,8 +1591,10 @@ type Grant struct {
 	// one ReadPage for each page_length entries, and only then uses the reply.
 	PagedEntryCount uint32 `protobuf:"varint,120,opt,name=paged_entry_count,json=pagedEntryCount,proto3" json:"paged_entry_count,omitempty"`
 	PageLength      uint32 `protobuf:"varint,121,opt,name=page_length,json=pageLength,proto3" json:"page_length,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// omitted_bytes_by_site answers Inspect.sums_slices. Its index is the site of the extents.
+	OmittedBytesBySite []uint64 `protobuf:"varint,130,rep,packed,name=omitted_bytes_by_site,json=omittedBytesBySite,proto3" json:"omitted_bytes_by_site,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -1742,6 +1744,13 @@ func (x *Grant) GetPageLength() uint32 {
 		return x.PageLength
 	}
 	return 0
+}
+
+func (x *Grant) GetOmittedBytesBySite() []uint64 {
+	if x != nil {
+		return x.OmittedBytesBySite
+	}
+	return nil
 }
 
 // ReadPage asks the sender of a grant for a part of its listing. It is not routed. It fails with ESTALE if that
@@ -3611,10 +3620,13 @@ type Inspect struct {
 	// tested_operation gives CODE_UNREACHABLE if it would, on Message.fragment, need an unreachable site.
 	TestedOperation *Operation `protobuf:"bytes,4,opt,name=tested_operation,json=testedOperation,proto3" json:"tested_operation,omitempty"`
 	// awaited_lock queues the sender for that lock on Message.fragment. The reply comes when it is the
-	// sender's turn to request it, or with EAGAIN after a second. A repetition keeps the position.
+	// sender's turn to request it, or with EAGAIN after a second. A repetition keeps the position, and
+	// one with LOCK_TYPE_UNLOCK gives it up.
 	AwaitedLock *Lock `protobuf:"bytes,10,opt,name=awaited_lock,json=awaitedLock,proto3" json:"awaited_lock,omitempty"`
 	// waited_ns is for how long the sender has waited for it, which restores its position at a new leader or owner.
-	WaitedNs      int64 `protobuf:"varint,11,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
+	WaitedNs int64 `protobuf:"varint,11,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
+	// sums_slices accepts Grant.omitted_bytes_by_site instead of the slices of a large file.
+	SumsSlices    bool `protobuf:"varint,130,opt,name=sums_slices,json=sumsSlices,proto3" json:"sums_slices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3689,6 +3701,13 @@ func (x *Inspect) GetWaitedNs() int64 {
 		return x.WaitedNs
 	}
 	return 0
+}
+
+func (x *Inspect) GetSumsSlices() bool {
+	if x != nil {
+		return x.SumsSlices
+	}
+	return false
 }
 
 // Move hands those fragments that the owner of Message.fragment owns to destination_site.
@@ -4939,7 +4958,7 @@ const file_message_proto_rawDesc = "" +
 	"leasesName\x12'\n" +
 	"\x0fmay_omit_slices\x18\x84\x01 \x01(\bR\rmayOmitSlicesJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xfe\x04\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xb2\x05\n" +
 	"\x05Grant\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1d\n" +
@@ -4964,7 +4983,8 @@ const file_message_proto_rawDesc = "" +
 	"\x10destination_site\x18n \x01(\rR\x0fdestinationSite\x12*\n" +
 	"\x11paged_entry_count\x18x \x01(\rR\x0fpagedEntryCount\x12\x1f\n" +
 	"\vpage_length\x18y \x01(\rR\n" +
-	"pageLengthB\x11\n" +
+	"pageLength\x122\n" +
+	"\x15omitted_bytes_by_site\x18\x82\x01 \x03(\x04R\x12omittedBytesBySiteB\x11\n" +
 	"\x0f_inline_content\"{\n" +
 	"\bReadPage\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12!\n" +
@@ -5110,7 +5130,7 @@ const file_message_proto_rawDesc = "" +
 	"\x0eFindReferences\x12\x18\n" +
 	"\aorphans\x18\x01 \x03(\x06R\aorphans\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12#\n" +
-	"\rlists_writers\x18\x03 \x01(\bR\flistsWriters\"\x8f\x02\n" +
+	"\rlists_writers\x18\x03 \x01(\bR\flistsWriters\"\xb1\x02\n" +
 	"\aInspect\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12-\n" +
 	"\vtested_lock\x18\x02 \x01(\v2\f.roamfs.LockR\n" +
@@ -5119,7 +5139,9 @@ const file_message_proto_rawDesc = "" +
 	"\x10tested_operation\x18\x04 \x01(\v2\x11.roamfs.OperationR\x0ftestedOperation\x12/\n" +
 	"\fawaited_lock\x18\n" +
 	" \x01(\v2\f.roamfs.LockR\vawaitedLock\x12\x1b\n" +
-	"\twaited_ns\x18\v \x01(\x03R\bwaitedNs\"u\n" +
+	"\twaited_ns\x18\v \x01(\x03R\bwaitedNs\x12 \n" +
+	"\vsums_slices\x18\x82\x01 \x01(\bR\n" +
+	"sumsSlices\"u\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +

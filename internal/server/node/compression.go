@@ -35,10 +35,12 @@ var (
 // compressPayload returns what crosses the WAN for message, whose encoding is payload.
 func compressPayload(message *pb.Message, payload []byte) []byte {
 	sliceCount := len(message.GetMutation().GetUpdate().GetCommitWrite().GetChange().GetSlices())
+	hasEncodedSlices := false // See state.View.AddEncodedSlices.
 	for _, grant := range message.GetReply().GetGrants() {
 		sliceCount += len(grant.GetInode().GetSlices())
+		hasEncodedSlices = hasEncodedSlices || len(grant.GetInode().ProtoReflect().GetUnknown()) > 0
 	}
-	if sliceCount < minCompressedSliceCount {
+	if sliceCount < minCompressedSliceCount && !hasEncodedSlices {
 		return payload
 	}
 	return state.Encode(&pb.Message{Compressed: getEncoder().EncodeAll(payload, nil)})
