@@ -11,7 +11,7 @@
 | A path of 2 MB kept the mount busy after its command had ended. | Each step copied the rest of the path. | Paths end at 8 KiB, and the walk checks its context. |
 | One user's 256 waiting commands blocked all others. | The limit was that of the mount. | It is that of each user, with a refusal. |
 
-## A file with 524,288 slices (open)
+## A file with 524,288 slices
 
 `clients/many_slices_delay_local_saves` makes 16 concurrent calls on such a file, and measures the longest save of another file in its shard. Nodes and mounts shared 3 cores.
 
@@ -19,14 +19,14 @@
 |---|---|---|---|
 | `flock` | 1.7 and 2.1 s | 0.03 s | The replies to a lock and to its test have no slices. |
 | `chmod` | 1.4 and 2.7 s | 0.04 s | Nor does the reply to any other mutation that writes no data. Without a patch, it then has no lease. |
-| `where` | 2.3 and 4.4 s | 4.0 s | None. |
-| The first open and write of a new client | 9.0 s (one run) | 5.2 s | None. In one run, such a client was refused after 4 s. |
+| `where` | 2.3 and 4.4 s | 0.05 s | The owner sums the slices by site, in steps, and keeps the result for that version. |
+| The first open and write of a new client | 9.0 s (one run) | 0.41, 0.54 and 0.63 s | The stored pages are copied into the reply without decoding, which alone gave 1.17 s. Such reads then get a third of the shard's time. |
 
 A compaction delayed a save by 0.3 to 0.4 s, and a handoff by 0.7 s.
 
 **What failed.** Decoding the slices in steps of 32 pages, between which other requests ran, halved the delay of a compaction, but left 3.0 s for `where`. With one such load at a time as well, it was 9.9 s for `where`
 and 7.0 s for new clients (one run each). Each reply is still one message of all slices, which the shard encodes in one step and the mount decodes before it reads its next reply. Both attempts were removed.
-A fix must send slices in pages, as listings are sent, so that no holder needs all of them. The lease caches, the write buffer and the handoff all assume whole inodes.
+The guess that only paged replies could help was wrong. A holder still gets all slices, so concurrent first opens wait for each other.
 
 The end of a session with 524,288 leases, and the rebuilding of a large directory after the loss of a site, also run in one step. They were not measured.
 
