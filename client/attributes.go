@@ -29,9 +29,9 @@ func (client *Client) Lstat(ctx context.Context, path string) (fs.FileInfo, erro
 }
 
 func (client *Client) describePath(ctx context.Context, operation, path string, follows symlinkPolicy) (info fs.FileInfo, err error) {
-	err = client.useInode(ctx, operation, path, follows, func(inode volume.Attributes) error {
-		info = newFileInfo(path, inode)
-		return nil
+	err = client.useInode(ctx, operation, path, follows, func(inode volume.Attributes) (err error) {
+		info, err = newFileInfo(path, inode)
+		return err
 	})
 	return info, err
 }

@@ -83,7 +83,7 @@ func (file *File) Stat() (info fs.FileInfo, err error) {
 	err = file.useOpen("stat", func(ctx context.Context) error {
 		attributes, err := file.client.volume.GetAttributes(ctx, file.id)
 		if err == nil {
-			info = newFileInfo(file.path, attributes)
+			info, err = newFileInfo(file.path, attributes)
 		}
 		return err
 	})

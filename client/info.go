@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"path"
 	"syscall"
@@ -25,8 +26,11 @@ type fileInfo struct {
 	attributes volume.Attributes
 }
 
-func newFileInfo(filePath string, attributes volume.Attributes) fs.FileInfo {
-	return &fileInfo{path.Base(filePath), attributes}
+func newFileInfo(filePath string, attributes volume.Attributes) (fs.FileInfo, error) {
+	if attributes.IsPinned && !attributes.IsSealed {
+		return nil, fmt.Errorf("the directory's owner is cut off, so its times and link count are unknown: %w", syscall.EHOSTUNREACH)
+	}
+	return &fileInfo{path.Base(filePath), attributes}, nil
 }
 
 func (info *fileInfo) Name() string       { return info.name }
@@ -93,7 +97,8 @@ func (entry *directoryEntry) Info() (fs.FileInfo, error) {
 	if err != nil {
 		return nil, newPathError("lstat", entry.name, err)
 	}
-	return &fileInfo{entry.name, attributes}, nil
+	info, err := newFileInfo(entry.name, attributes)
+	return info, newPathError("lstat", entry.name, err)
 }
 
 func (client *Client) listDirectory(ctx context.Context, directory uint64) ([]fs.DirEntry, error) {

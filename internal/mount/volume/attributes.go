@@ -23,7 +23,7 @@ func buildAttributes(view session.View, buffer *filebuffer.Buffer) Attributes {
 	attributes := Attributes{
 		ID: inode.Id, Mode: inode.Mode, UID: inode.Uid, GID: inode.Gid, Rdev: inode.Rdev, LinkCount: uint32(len(inode.Links)),
 		Size: buffer.GetSize(inode), AtimeNs: inode.AtimeNs, MtimeNs: inode.MtimeNs, CtimeNs: inode.CtimeNs,
-		DataVersion: inode.DataVersion, Expiry: view.Expiry, IsPathOnly: view.IsPathOnly, IsSealed: fragment.IsSealed(inode.Id),
+		DataVersion: inode.DataVersion, Expiry: view.Expiry, IsPathOnly: view.IsPathOnly, IsPinned: view.IsPinned, IsSealed: fragment.IsSealed(inode.Id),
 	}
 	attributes.AllocatedBytes = buffer.GetAllocatedBytes(inode)
 	switch {

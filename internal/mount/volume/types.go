@@ -29,6 +29,8 @@ type Attributes struct {
 	BufferExpiry clock.Instant
 	// IsPathOnly reports that the times and the link count of a directory may be outdated. Expiry is then 0.
 	IsPathOnly bool
+	// IsPinned reports the same for a directory whose owner is cut off, so that no request brings current ones.
+	IsPinned bool
 	// IsSealed reports that the inode is in a sealed tree. Its attributes and bytes never change, so they
 	// may be cached beyond Expiry.
 	IsSealed bool
