@@ -56,3 +56,77 @@ func TestReadThatNeedsALeaseIsRefusedInTime(t *testing.T) {
 		sim.waitForSettlement()
 	})
 }
+
+// startOwnDirectories creates /sequence/shot/old and /trash. Site 1 owns the root and sequence, and site 2 the rest.
+func (sim *simulation) startOwnDirectories(shardCount uint32) (remote, local *mount, shot, old, trash uint64) {
+	sim.startCluster(topology{siteCount: 2, shardCount: shardCount, oneWayDelay: 20 * time.Millisecond})
+	remote, local = sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+	remote.runTask(func() {
+		shot = remote.createFragment(subject{remote.createFragment(subject{fragment.RootID, "sequence"}, syscall.S_IFDIR), "shot"}, syscall.S_IFDIR)
+		old, trash = remote.createFragment(subject{shot, "old"}, syscall.S_IFDIR), remote.createFragment(subject{fragment.RootID, "trash"}, syscall.S_IFDIR)
+		for _, directory := range []uint64{shot, old, trash} {
+			remote.moveFragments(2, directory)
+		}
+	})
+	sim.runFor(2 * time.Minute) // Site 1 drops its unused pins.
+	return remote, local, shot, old, trash
+}
+
+func (mount *mount) requireRename(from, to subject) {
+	mount.runTask(func() {
+		if reply := mount.renameEntry(from, to, false); reply == nil || reply.Code != pb.Code_CODE_OK {
+			mount.sim.reportViolation("the rename of %v to %v returned %v, expected CODE_OK", from, to, reply)
+		}
+	})
+}
+
+func TestOwnDirectoryPassesRemoteAncestorInCut(t *testing.T) {
+	for _, shardCount := range []uint32{1, 4} {
+		runScenario(t, func(sim *simulation) {
+			_, local, shot, _, trash := sim.startOwnDirectories(shardCount)
+			heal := sim.network.cutSite(1)
+			local.requireRename(subject{shot, "old"}, subject{trash, "old"})
+			local.requireRename(subject{trash, "old"}, subject{shot, "old"})
+			heal()
+			sim.checkRecovery()
+		})
+	}
+}
+
+// Site 2 has begun to move old below sequence in a cut. Site 1 moves sequence below old just after the heal,
+// while one step of the first rename is delayed.
+func TestRenamePastPinnedAncestorFormsNoCycle(t *testing.T) {
+	for _, isCheckDelayed := range []bool{false, true} {
+		runScenario(t, func(sim *simulation) {
+			remote, local, shot, old, trash := sim.startOwnDirectories(1)
+			local.requireRename(subject{shot, "old"}, subject{trash, "old"})
+			crossing := &pb.Rename{SourceDirectory: fragment.RootID, TargetDirectory: old, Target: makeEntry("sequence", 0)}
+			remote.runTask(func() {
+				crossing.Source = remote.lookUpEntry(subject{fragment.RootID, "sequence"})
+				remote.addAncestors(crossing)
+			})
+			heal := sim.network.cutSite(1)
+			sim.runFor(5 * time.Second)
+			checkIDs := map[uint64]bool{}
+			sim.network.isDropped = func(message *pb.Message) bool {
+				if message.GetInspect().GetTestedOperation().GetCheckParent() != nil {
+					checkIDs[message.RequestId] = true
+					return isCheckDelayed
+				}
+				return message.To.Site == 2 && message.To.Mount == 0 && message.GetReply() != nil && checkIDs[message.RequestId]
+			}
+			var first, second *pb.Reply
+			local.startTask(func() { first = local.renameEntry(subject{trash, "old"}, subject{shot, "old"}, false) })
+			sim.runFor(100 * time.Millisecond)
+			heal()
+			sim.runFor(500 * time.Millisecond)
+			remote.startTask(func() { second = remote.applyMutation(&pb.Mutation{Kind: &pb.Mutation_Rename{Rename: crossing}}) })
+			sim.runFor(time.Second)
+			sim.network.isDropped = nil
+			sim.waitForSettlement()
+			if (first.Code == pb.Code_CODE_OK) == (second.Code == pb.Code_CODE_OK) {
+				sim.reportViolation("the crossed renames returned %v and %v, expected one success", first.Code, second.Code)
+			}
+		})
+	}
+}

@@ -50,9 +50,12 @@ func newCoordinator(term *termContext, peers *peerSet, rpc *rpcClient, resolver 
 func (coordinator *coordinator) partitionOperations(run *execution) (local []*pb.Operation, participants []*participant) {
 	var created uint64
 	for _, operation := range run.operations {
+		if slices.Contains(run.unlockedChecks, operation) {
+			continue
+		}
 		id, create := operation.Fragment, operation.GetCreateInode()
 		address := coordinator.getLocalAddress(id)
-		isLocal := address.Shard == coordinator.config.Shard && (id == created || coordinator.view.IsOwned(id))
+		isLocal := address.Shard == coordinator.config.Shard && (id == created || coordinator.view.IsOwned(id)) && !run.needsIntent(id)
 		if create != nil {
 			created, address = id, coordinator.chooseHome(create.Inode, run.origin)
 			isLocal = address.Site == coordinator.config.Site && address.Shard == coordinator.config.Shard
@@ -103,6 +106,9 @@ func (coordinator *coordinator) coordinateTransaction(run *execution, command *p
 	var failure *pb.Reply
 	for _, part := range participants {
 		run.changedPathSites |= coordinator.getChangedPathSites(part)
+		if coordinator.peers.hasPeer(coordinator.peers.isSuspect) { // Otherwise a local shard may be down, whose timeout must not repeat.
+			run.deferUnreachableCheck(part)
+		}
 		if reply := part.reply; reply.Code == pb.Code_CODE_OK {
 			command.Created = cmp.Or(command.Created, reply.Created)
 			decision.Participants = append(decision.Participants,
@@ -110,6 +116,9 @@ func (coordinator *coordinator) coordinateTransaction(run *execution, command *p
 		} else if failure == nil || failure.Code == pb.Code_CODE_BUSY {
 			failure = reply
 		}
+	}
+	if failure == nil {
+		failure = coordinator.runUnlockedChecks(run)
 	}
 	if failure != nil {
 		return coordinator.abortTransaction(run, decision, failure)

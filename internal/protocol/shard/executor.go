@@ -27,6 +27,8 @@ type execution struct {
 	keptElsewhere []*pb.LeaseSerial
 	// changedPathSites is the bit set of the sites that must pin their paths again after the operations.
 	changedPathSites uint32
+	// unlockedChecks are the CheckParent operations whose owners an earlier attempt has not reached.
+	unlockedChecks []*pb.Operation
 	// isAtomic makes operations without an origin one transaction.
 	isAtomic bool
 	// checkOrigin, if not nil, can fail local operations after all their waits.

@@ -65,9 +65,7 @@ func (checker *refusalChecker) checkNeededSites(request *pb.Message) {
 		if operation.GetCommitWrite() != nil { // Only the kind matters, and the content may be large.
 			operation = &pb.Operation{Fragment: operation.Fragment, Kind: &pb.Operation_CommitWrite{CommitWrite: new(pb.CommitWrite)}}
 		}
-		reply := checker.rpc.callShard(checker.getLocalAddress(operation.Fragment), &pb.Message{
-			Class: pb.Class_CLASS_DEMAND, Fragment: operation.Fragment, Body: &pb.Message_Inspect{Inspect: &pb.Inspect{TestedOperation: operation}},
-		})
+		reply := checker.rpc.testOperation(operation)
 		if reply.Code == pb.Code_CODE_UNREACHABLE {
 			checker.sendReply(request, &pb.Reply{Code: reply.Code, Detail: reply.Detail})
 		}

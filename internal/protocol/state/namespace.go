@@ -158,8 +158,13 @@ func checkHardLink(inode *pb.Inode) error {
 }
 
 func checkParent(directory *pb.Inode, operation *pb.CheckParent) error {
-	if len(directory.Links) != 1 || directory.Links[0].Directory != operation.Parent {
+	if !HasParent(directory, operation.Parent) {
 		return errConflict
 	}
 	return nil
+}
+
+// HasParent reports whether the link of directory is in parent.
+func HasParent(directory *pb.Inode, parent uint64) bool {
+	return len(directory.GetLinks()) == 1 && directory.Links[0].Directory == parent
 }
