@@ -103,10 +103,10 @@ def check_outcome(event: Event, faults: list[Event]) -> Iterator[Violation]:
         yield Violation("unexpected_error", event, f"{event.detail}; faults: {[fault.method for fault in overlapping]}")
     if event.is_application or any(fault.method == "mount-pause" and event.mount in fault.targets for fault in overlapping):
         return
-    cuts = [fault for fault in overlapping if fault.method in ("partition", "partition+node-kill", "one-way", "mount-isolate") and event.mount in fault.targets]
-    wait = max((get_overlap(event, cut) for cut in cuts), default=0)
+    cuts = [fault for fault in overlapping if fault.method in ("partition", "partition+node-kill", "one-way", "mount-isolate", "flap-outage") and event.mount in fault.targets]
+    wait = sum(get_overlap(event, cut) for cut in cuts)
     # A call keeps trying while short cuts follow each other.
-    flap_seconds = sum(get_overlap(event, fault) for fault in overlapping if fault.method == "flap")
+    flap_seconds = sum(get_overlap(event, fault) for fault in overlapping if fault.method == "flap-outage")
     if event.error and wait > REFUSAL_SECONDS:
         yield Violation("late_refusal", event, f"it took {wait:.2f} s of the cut")
     elif event.end - event.start - flap_seconds > SLOW_SECONDS:

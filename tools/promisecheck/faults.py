@@ -100,7 +100,12 @@ class FaultInjector:
                     run_sim("link", site, other, "--down", "--one-way")
             else:
                 run_sim("partition", site, ",".join(others))
-            time.sleep(self.generator.uniform(0.3, 3.5) if name in ("flap", "partition+node-kill") else duration)
+            if name == "flap":
+                with self.recorder.record_operation("fault", "", "flap-outage") as outage:
+                    outage.targets = self.cluster.mounts
+                    time.sleep(self.generator.uniform(0.3, 3.5))
+            else:
+                time.sleep(self.generator.uniform(0.3, 3.5) if name == "partition+node-kill" else duration)
             if name == "partition+node-kill":
                 fail_nodes()
             run_sim("heal")

@@ -82,6 +82,10 @@ class ErrorTest(unittest.TestCase):
         self.assertEqual(find_rules(create_fault("partition", ["london-1"]), create_read({0}, 21, 26.1, error="EHOSTUNREACH")), ["late_refusal"])
         self.assertEqual(find_rules(create_read({2}, 21, 31.1)), ["slow_operation"])
 
+    def test_outages_of_a_flapping_link_add_up(self) -> None:
+        outages = [dataclasses.replace(create_fault("flap-outage", ["london-1"]), start=start, end=start + 2) for start in (21, 24, 27)]
+        self.assertEqual(find_rules(*outages, create_read({0}, 21, 28.1, error="EHOSTUNREACH")), ["late_refusal"])
+
     def test_wrong_answer_has_no_excuse(self) -> None:
         self.assertEqual(find_rules(create_fault("partition", ["london-1"]), create_read({2}, 21, 22, wrong_answer="zeros")), ["wrong_answer"])
 

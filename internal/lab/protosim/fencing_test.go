@@ -161,3 +161,47 @@ func TestPathWalkDoesNotWaitForWritersOfDirectories(t *testing.T) {
 		})
 	}
 }
+
+func TestUnsavedExtentsOfDeadMountAreFreedAfterTheNextRead(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 3, shardCount: 1, oneWayDelay: 20 * time.Millisecond})
+		reader, writer := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+		pending := new(buffer)
+		reader.runTask(func() { pending.file = reader.createFragment(subject{fragment.RootID, "a"}, syscall.S_IFREG) })
+		writer.runTask(func() {
+			leased, _ := writer.acquireWriteLease(pending.file, false)
+			pending.fence = leased.inode.Writer.Fence
+			writer.addWrite(pending, write{}, false)
+		})
+		isFreed := func() bool { return sim.extents.getReplica(2, pending.change.Slices[0].Extent) == nil }
+		writer.crashProcess()
+		sim.extents.runSweeps()
+		reader.runTask(func() { reader.requestMove([]uint64{pending.file}, 3, false) })
+		if sim.runFor(time.Minute); isFreed() {
+			sim.reportViolation("the extent was freed while its write lease lasted")
+		}
+		reader.runTask(func() { reader.readFragment(pending.file, query{}) })
+		if remaining := sim.listStored()[pending.file].Writer; remaining != nil {
+			sim.reportViolation("the dead mount %d still has its write lease", remaining.Mount)
+		}
+		sim.waitUntil("the extent is freed", 10*time.Second, isFreed)
+	})
+}
+
+func TestOwnerWaitsForCommitThatAFlappingLinkRefuses(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		reader, writer, files := sim.startLeasedFiles(2)
+		writer.getWriteLease(files[0]).areCommitsRefused = true
+		var err error
+		reader.startTask(func() { _, err = reader.readView(files[0], query{}) })
+		for range 3 {
+			heal := sim.network.cutSite(2)
+			sim.runFor(1500 * time.Millisecond)
+			heal()
+			sim.runFor(600 * time.Millisecond)
+		}
+		if err != nil {
+			sim.reportViolation("the read at the owner's site failed: %v", err)
+		}
+	})
+}

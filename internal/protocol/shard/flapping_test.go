@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
 )
 
 func TestOutagesOfFlappingLinkAddUp(t *testing.T) {
@@ -16,13 +17,14 @@ func TestOutagesOfFlappingLinkAddUp(t *testing.T) {
 		isOnlyShardSilent bool
 		expectedRefusal   time.Duration
 	}{
-		"short outages":     {outage: 1200 * time.Millisecond, contact: 200 * time.Millisecond, expectedRefusal: 3600 * time.Millisecond},
-		"long outages":      {outage: 2500 * time.Millisecond, contact: 200 * time.Millisecond, expectedRefusal: 3500 * time.Millisecond},
-		"long contacts":     {outage: 2500 * time.Millisecond, contact: 1500 * time.Millisecond, expectedRefusal: 4800 * time.Millisecond},
+		"short outages":     {outage: 1200 * time.Millisecond, contact: 200 * time.Millisecond, expectedRefusal: 3400 * time.Millisecond},
+		"long outages":      {outage: 2500 * time.Millisecond, contact: 200 * time.Millisecond, expectedRefusal: 3200 * time.Millisecond},
+		"long contacts":     {outage: 2500 * time.Millisecond, contact: 1500 * time.Millisecond, expectedRefusal: 4500 * time.Millisecond},
 		"separate outages":  {outage: 2500 * time.Millisecond, contact: 2500 * time.Millisecond, expectedRefusal: never},
-		"after a cut":       {cut: 6 * time.Second, outage: 2500 * time.Millisecond, contact: 200 * time.Millisecond, expectedRefusal: 3500 * time.Millisecond},
-		"delays":            {outage: 700 * time.Millisecond, contact: 200 * time.Millisecond, expectedRefusal: never},
-		"starved node":      {outage: 2500 * time.Millisecond, contact: 200 * time.Millisecond, allowance: maxFlapAllowance, expectedRefusal: never},
+		"after a cut":       {cut: 6 * time.Second, outage: 2500 * time.Millisecond, contact: 200 * time.Millisecond, expectedRefusal: 3200 * time.Millisecond},
+		"shorter outages":   {outage: 700 * time.Millisecond, contact: 200 * time.Millisecond, expectedRefusal: 4900 * time.Millisecond},
+		"delays":            {outage: 300 * time.Millisecond, contact: 100 * time.Millisecond, expectedRefusal: never},
+		"starved node":      {outage: 2500 * time.Millisecond, contact: 200 * time.Millisecond, allowance: outage.MaxAllowance, expectedRefusal: never},
 		"failing over peer": {outage: 2500 * time.Millisecond, contact: 200 * time.Millisecond, isOnlyShardSilent: true, expectedRefusal: never},
 	} {
 		start := clock.Instant(time.Hour)

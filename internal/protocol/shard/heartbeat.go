@@ -95,13 +95,15 @@ func (heartbeats *heartbeatManager) sendHeartbeat(peer *peer, usage []*pb.Usage)
 }
 
 // probeSuspects sends extra heartbeats, and checks the pending requests, for as long as a peer is suspect.
-// It also wakes the leader during a shorter silence.
+// It also wakes the leader during a shorter silence, and probes a link that may be flapping.
 func (heartbeats *heartbeatManager) probeSuspects() {
 	for {
 		hasSuspect := false
 		for _, peer := range heartbeats.peers.all {
 			if heartbeats.peers.isSuspect(peer.site) {
 				hasSuspect, peer.wasCutOff = true, heartbeats.peers.isCutOff(peer.site)
+				heartbeats.sendHeartbeat(peer, nil)
+			} else if heartbeats.peers.mayBeFlapping(peer.site) {
 				heartbeats.sendHeartbeat(peer, nil)
 			}
 		}

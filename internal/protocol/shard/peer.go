@@ -8,6 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -39,8 +40,9 @@ type peer struct {
 	recoveryEnd clock.Instant
 	// wasCutOff keeps isCutOff true until the next round trip.
 	wasCutOff bool
-	// outages has the recent ones that were shorter than a cut, oldest first.
-	outages []outage
+	// outages has the recent ones that were shorter than a cut. Heartbeats are frequent from probingStart to probingEnd.
+	outages                  outage.History
+	probingStart, probingEnd clock.Instant
 	// receiveRate is the bytes per second that the peer can send to this site, from the last reply to a heartbeat.
 	receiveRate int64
 	// pulledMoves is how much of the peer's move log the hints reflect.

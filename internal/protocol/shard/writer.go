@@ -20,6 +20,8 @@ const (
 	silenceProbeCount = int(lease.Duration / probeInterval)
 	// refusalValidity is how long a refused commit refuses the calls that wait for it. The next attempt ends within that time.
 	refusalValidity = fragment.RefusalTimeout + time.Second
+	// maxFlappingWait is how long the owner's calls wait for a commit that outages of the writer's link refuse.
+	maxFlappingWait = 4 * lease.Duration
 	// unusedWatchTimeout ends the watch of a mount whose commits are refused, once no call has asked for it.
 	unusedWatchTimeout = time.Second
 )
@@ -192,7 +194,8 @@ func (fencer *fencer) probeMount(key watchKey, current *watch) (needsFence bool)
 			return false
 		}
 		reportedCount := call.replies[len(call.replies)-1].GetReply().GetSequence()
-		if reportedCount > refusalCount {
+		isLinkAtFault := fencer.peers.hasRecentOutage(key.holder.Site) && fencer.env.Now().Sub(current.startedAt) < maxFlappingWait
+		if reportedCount > refusalCount && !isLinkAtFault {
 			current.refusedAt = fencer.env.Now()
 		}
 		call.replies, current.unansweredCount, refusalCount = nil, 0, reportedCount

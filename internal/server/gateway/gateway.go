@@ -35,7 +35,8 @@ import (
 )
 
 var (
-	// ErrUnreachable means that no route to the site has completed a round trip for fragment.CutTimeout.
+	// ErrUnreachable means that no route to the site has completed a round trip for fragment.CutTimeout,
+	// in one outage or in several within outage.Window.
 	ErrUnreachable = errors.New("site is unreachable")
 	// ErrInterrupted means that a gateway or link failed during a call, which may have been executed.
 	// The caller may retry at once.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 )
@@ -57,6 +58,8 @@ type link struct {
 	// onward are the links of the remote site, as its last probe to this node described them.
 	onward      []contact
 	loggedRoute string
+	// outages is empty unless this node acts as egress.
+	outages outage.History
 }
 
 // ingress is a remote node that this node dials.
@@ -124,8 +127,11 @@ func (l *link) runTick(tickCount, tickNumber int) {
 	if len(sessions) > 0 && tickCount%idleProbeTicks == 0 {
 		contacts = l.gateway.describeContacts()
 	}
+	flappingErr := l.recordOutage()
 	for _, s := range sessions {
-		s.runTick(contacts)
+		if s.runTick(contacts); flappingErr != nil {
+			s.interruptCalls(flappingErr)
+		}
 	}
 	if isEgress {
 		l.logRouteChange(selected)

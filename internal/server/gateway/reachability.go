@@ -144,5 +144,5 @@ func (l *link) checkReachability() error {
 		return fmt.Errorf("%w: no round trip from %s to %s, direct or relayed, for %s",
 			ErrUnreachable, names.GetSiteName(l.gateway.site), names.GetSiteName(l.site), silence.Round(tickInterval))
 	}
-	return nil
+	return l.checkOutages()
 }

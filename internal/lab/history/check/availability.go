@@ -204,7 +204,7 @@ func (c *checker) checkError(operation *history.Operation) {
 	case !isRefusal(operation):
 		c.addViolation(RuleRefusal, operation.Path, "a refusal has an error other than EHOSTUNREACH", operation)
 	default:
-		refusalTime := c.getWaitTime(operation)
+		refusalTime := max(c.getWaitTime(operation), c.getTotalOutage(operation))
 		c.verdict.LongestRefusal = max(c.verdict.LongestRefusal, refusalTime.Seconds())
 		if refusalTime > RefusalLimit {
 			c.addViolation(RuleRefusal, operation.Path, fmt.Sprintf("a refusal takes %s, more than %s", refusalTime, RefusalLimit), operation)
@@ -226,6 +226,18 @@ func (c *checker) getWaitTime(operation *history.Operation) time.Duration {
 		longest = 0
 	}
 	return max(longest, time.Duration(operation.ReturnNs-startNs))
+}
+
+// getTotalOutage returns for how long of the operation's longest call any fault could separate its client from the owner.
+func (c *checker) getTotalOutage(operation *history.Operation) (total time.Duration) {
+	countedNs := operation.ReturnNs - int64(operation.LongestCall)
+	for _, fault := range c.Faults {
+		isOutage := fault.Kind != history.FaultMountPause && canSeparateFromOwner(fault, operation)
+		if startNs, endNs := max(fault.StartNs, countedNs), min(fault.EndNs, operation.ReturnNs); startNs < endNs && isOutage {
+			total, countedNs = total+time.Duration(endNs-startNs), endNs
+		}
+	}
+	return total
 }
 
 // getTimeCutOff returns for how long of the operation's longest call the fault certainly separated

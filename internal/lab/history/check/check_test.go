@@ -373,6 +373,16 @@ func TestErrorsAndDurations(t *testing.T) {
 		"EIO after the kill of a mount": {RuleAvailable, callDuring(history.FaultMountKill, "", time.Second, syscall.EIO, 0)},
 		"slow call":                     {RuleProgress, callDuring(history.FaultPartition, "", 0, 0, StallLimit+1)},
 		"slow call on a paused mount":   {"", callDuring(history.FaultMountPause, "", 0, 0, StallLimit+1)},
+		"late refusal on a flapping link": {RuleRefusal, func(b *builder) {
+			startNs := b.nowNs
+			for range 3 {
+				b.addFault(history.FaultPartition, "a", 2*time.Second)
+				b.nowNs += int64(2500 * time.Millisecond)
+			}
+			b.nowNs = startNs
+			b.addOperation("a", history.Operation{Kind: history.KindSize, Errno: refusal, LongestCall: 6100 * time.Millisecond})
+			b.addRead("b")
+		}},
 		"call never returns": {RuleHang, func(b *builder) {
 			b.addRead("b")
 			b.addRead("a").ReturnNs = 0
