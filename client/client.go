@@ -22,7 +22,7 @@ type Config struct {
 	ClusterFile string
 	// CertificateFile is a mount certificate from `roamfs cert issue`. It selects the site.
 	CertificateFile string
-	// Logger gets the cause of each refusal. The default is slog.Default().
+	// Logger gets the cause of each refusal, at most ten a second. The default is slog.Default().
 	Logger *slog.Logger
 }
 

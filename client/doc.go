@@ -5,7 +5,8 @@
 //   - A write is saved once File.Sync or File.Close returns nil. Check their errors.
 //   - A rename is atomic, also between directories that different sites own.
 //   - A call whose data is owned by an unreachable site fails with syscall.EHOSTUNREACH within five
-//     seconds. A mutation that fails with it, or because its context ended, takes effect whole or not at all,
+//     seconds, except as docs/guarantees.md says under "In a cut".
+//     A mutation that fails with it, or because its context ended, takes effect whole or not at all,
 //     and never after the client's next lookup of its names, or its next open or change of its files.
 //     A call whose context has already ended sends nothing.
 //

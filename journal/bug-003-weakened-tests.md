@@ -11,7 +11,7 @@
 | Three loosened assertions about the page cache | `TestPagesOfAClosedFileOutliveItsLease` requires exactly one READ again, and `TestPagesAreRefusedInACut` no longer sleeps after the heal; both passed 24 of 24 runs under load. `TestAppendLeavesTheKernelTheTrueSize` accepts only the true size, the marker, or the marker plus the append, not any size from 2^61. |
 | The mutant `renewal-suspension` | Restored, with the directed `TestLeaderThatCannotLogResumesNoRenewals`. A heal of a second did not catch it, since the successor was elected within that. |
 | Reads of the page cache of paused and dead mounts | Mappings and dead mounts are checked. Two runs without any exemption had no violation, but the rest of bug 311 could cause one for `sendfile` in a pause. |
-| Late refusals on flapping links | Still excused, because of bug 607. `history/checker_excuses_late_refusal` shows it. |
+| Late refusals on flapping links | Both checkers add up the outages during a call ([bug 607](bug-607-flapping-link.md)). |
 | Histories | They have `fallocate`, `O_TRUNC` and contended renames without `RENAME_NOREPLACE`. `TestCallsWithDeadlinesNeverTakeEffectLate` has Go clients with deadlines and paused gateways, and fails on 16208b8. |
 
 The independent tester of the checker's new rule for `fsync` after a refused `close` (a model) noted that it accepts `EIO` without a proof that bytes were lost. Both that rule and the one for a Go client's `Close` now need unsaved writes at the refused close, which is the standard of the other rules for `EIO`.

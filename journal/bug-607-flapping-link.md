@@ -28,10 +28,29 @@ A deadline for each system call was not built. The kernel sends one call as seve
 
 **Tests.** `TestOutagesOfFlappingLinkAddUp`, `known/late_refusal_on_flapping_link`.
 
-## What remains
+## Short outages and reads
 
-- An outage below 0.8 s cannot be told from the pause between two heartbeats, or from a gateway's failover, which must cause no error. A call that such outages slow down must go on, and if a cut follows after its fifth second, any refusal is late. The same holds for a call that needs
-  over 1.8 s of a working link. Only refusing calls on a working link would avoid that.
-- Reads of extents wait in the gateway, which counts each outage alone. Adding them up there would also have to interrupt the transfers of an open session. That was not built.
+A rename in outages of 0.5 s was still refused after 7.4 s, and a read of extents in outages of 1 s after 5.5 s.
 
-`known/late_refusal_after_short_outages` is an expected failure. Its rename was refused after 7.4 s. Its read took 5.5 s in one run, and 4.2 s in another.
+| Cause | Fix |
+|---|---|
+| With a heartbeat every 500 ms, an outage below 0.8 s looks like the pause between two. | After a silence of 600 ms, a shard sends one every 100 ms for 4.8 s, and counts silences from 400 ms. A refusal still needs 3 s of them, so one failover causes none. |
+| The gateway counted each outage alone. | An egress adds up its own, with the same code, and fails the calls of its open sessions. It counts none while a relay is up, whose news can be 900 ms old. |
+
+**Cost.** Five times the heartbeats for 4.8 s after a late one. A link that is down for 3 of 4.8 s in short outages now refuses calls that would have ended late.
+
+**Tests.** `TestOutagesOfFlappingLinkAddUp`, whose refusals are now earlier and whose tolerated delays last 300 ms instead of 700, `TestOutagesAddUpToARefusal`, and `known/late_refusal_after_short_outages`.
+
+## A side effect of the second attempt
+
+With `bench promises --faults partition-flap`, the old program refused an `open` at the file's own site. The remote writer's commit had been refused in an outage, and it reported that in the next contact, which the owner
+took for a mount that cannot save (bug 617). For up to 12 s, the owner now ignores such reports while that link has recent outages. Test: `TestOwnerWaitsForCommitThatAFlappingLinkRefuses`.
+
+## The checkers
+
+Both counted a refusal from the latest cut. They now also add up all outages during the call, and allow 5 s. They do not count the time in which the link works, for the reason below.
+
+## What no fix removes
+
+Take a call that needs 7 s of a working link, and an outage in its first second. At 5 s the link works, and the mount cannot know whether it will fail at 6 s. If it refuses the call now, a tolerated fault has refused a call
+for being slow. If it does not and the link fails, the refusal is late. Any outage below the interval of the probes is invisible in the same way. `known/late_refusal_after_long_contact` is an expected failure.

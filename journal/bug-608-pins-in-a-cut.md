@@ -1,6 +1,6 @@
 # Bug 608: path pins gave old times, and a change of an ancestor took a path
 
-**Found by** earlier checks of path pins, and reproduced by the independent tester of known issues (a model). Two of its five cases are fixed.
+**Found by** earlier checks of path pins, and reproduced by the independent tester of known issues (a model).
 
 ## Fixed: old times after the heal
 For three round trips after a heal, pins answered every read of a remote ancestor. They now answer only path walks, without a lease, so a `stat` asks the owner. That costs it one round trip.
@@ -42,10 +42,16 @@ or not the owner has made a change, so it gives the same answer in both cases, a
 
 The test of contended renames cannot return to one probe for a whole series. That reuse is exactly what let a one-way cut between two changes take the path.
 
-## Another case: a site's own directory cannot pass a remote ancestor
+## Fixed: a site's own directory could not pass a remote ancestor
 
 **Found by** the independent tester of the core (a model). In a cut, tokyo cannot move its directory from `show/sequence/shot/` to `show/trash/`, which it both owns, if vancouver owns `sequence/`. The rename locks the parent link of each
 directory below the common ancestor at its owner, which rules out cycles.
 
-The pin has that link, and could replace the lock if it were checked after the moved directory is locked: of the renames that would form a cycle, each would then have to check before the next one's revocation, which is impossible.
-But a directory in the coordinator's own shard has no lock before the final log entry, and a mistake here detaches a subtree. It was not built. `history/own_directory_rename_refused_in_cut` is an expected failure.
+**Fix.** If such an owner is unreachable, the rename starts again. It first prepares the moved directory, with an intent even in the coordinator's own shard, and then reads the link from the pin.
+Each rename into or out of a subtree needs the link of its root, so no directory enters or leaves the moved one meanwhile, and links that connect the target with the source prove that it is outside.
+
+**Cost.** A second attempt, only in a cut. **Tests.** `TestOwnDirectoryPassesRemoteAncestorInCut`, `TestRenamePastPinnedAncestorFormsNoCycle`.
+
+## Fixed: old times in the Go client
+
+Its path walks need no `stat`, so property (2) can go there without harm. `Stat` of a directory that only a pin answers is now refused (`TestStatOfRemoteAncestorIsRefusedInCut`).
