@@ -13,7 +13,7 @@ import (
 
 // Inode is the result of FileInfo.Sys.
 type Inode struct {
-	// ID is the inode number. It never changes and is never reused.
+	// ID is the inode number. Only Seal and Unseal change it, and it is reused only after a restore of the cluster.
 	ID                  uint64
 	UID, GID, LinkCount uint32
 	// AllocatedBytes is the size without the holes.

@@ -89,7 +89,7 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 	case *pb.Message_WorkingSet:
 		return leader.serveWorkingSet(request, body.WorkingSet)
 	case *pb.Message_Inspect:
-		return leader.locator.serveRouted(request, leader.inspector.serveInspect, leader.pins.serveRemoteInspect)
+		return leader.locator.serveRouted(request, leader.inspector.serveOwnedInspect, leader.pins.serveRemoteInspect)
 	case *pb.Message_CheckLoans:
 		return leader.loans.serveCheckLoans(request.From.Site, body.CheckLoans)
 	case *pb.Message_Move:

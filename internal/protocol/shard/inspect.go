@@ -34,11 +34,7 @@ func (inspector *inspector) serveInspect(request *pb.Message) *pb.Reply {
 		}
 	}
 	if operation := request.GetInspect().GetTestedOperation(); operation != nil {
-		failure := inspector.executor.checkConflictSites(request.Fragment, operation)
-		if failure == nil && isParentCheck(operation) {
-			return testParentCheck(inspector.view.GetHeader(request.Fragment), inspector.view.GetIntents(request.Fragment), operation)
-		}
-		return replyOrSuccess(failure)
+		return replyOrSuccess(inspector.executor.checkConflictSites(request.Fragment, operation))
 	}
 	var scan *sliceScan
 	if request.GetInspect().GetSumsSlices() && inspector.view.GetHeader(request.Fragment).GetOmittedSliceCount() > maxUnrequestedSliceCount {

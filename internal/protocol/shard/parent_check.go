@@ -57,6 +57,15 @@ func testParentCheck(directory *pb.Inode, intents []*pb.Intent, check *pb.Operat
 	return new(pb.Reply)
 }
 
+// serveOwnedInspect is serveInspect, with the outcome of a tested CheckParent.
+func (inspector *inspector) serveOwnedInspect(request *pb.Message) *pb.Reply {
+	reply := inspector.serveInspect(request)
+	if check := request.GetInspect().GetTestedOperation(); reply.Code == pb.Code_CODE_OK && isParentCheck(check) {
+		return testParentCheck(inspector.view.GetHeader(request.Fragment), inspector.view.GetIntents(request.Fragment), check)
+	}
+	return reply
+}
+
 // serveRemoteInspect answers a tested CheckParent from a path pin, which the owner revokes before it prepares another link.
 func (pins *pinHolder) serveRemoteInspect(request *pb.Message) *pb.Reply {
 	if check := request.GetInspect().GetTestedOperation(); isParentCheck(check) {
