@@ -49,13 +49,14 @@ func (writer *fileWriter) hasUnsavedState() bool {
 // commitInBackground is the timer's action.
 func (writer *fileWriter) commitInBackground() {
 	mode, delay := commitAndRelease, commitInterval
-	if writer.pending != nil && !writer.isUncertain {
+	switch {
+	case writer.pending != nil && !writer.isUncertain:
 		mode, delay = commitCreateOnly, commitInterval-createDelay
-	} else if writer.isReleaseDue() {
+	case writer.isReleaseDue():
 		writer.split.dueFence = 0
-	} else if writer.hasUnsavedState() {
+	case writer.hasUnsavedState():
 		mode = commitAndKeep
-	} else {
+	default:
 		mode = writer.getReleaseMode()
 	}
 	// Handles learn of lost bytes from their failure field, and of a refusal from their own commit.
