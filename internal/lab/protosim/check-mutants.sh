@@ -22,17 +22,15 @@ write_overlay() {
 }
 
 # check_mutant NAME TEST EXPECTED_PATTERN FILE OLD NEW [FILE OLD NEW]... runs in the background, one per 4 cores.
-pids=()
 check_mutant() {
   [[ $selected == "  " || $selected == *" $1 "* ]] || return 0
   while (($(jobs -pr | wc -l) >= ($(nproc) + 3) / 4)); do sleep 0.2; done
+  mkdir "$work_directory/$1"
   run_mutant "$@" &
-  pids+=($!)
 }
 
 run_mutant() {
   local name=$1 test=$2 pattern=$3 work_directory=$work_directory/$1 output violation
-  mkdir "$work_directory"
   write_overlay "${@:4}"
   output=$(go test -overlay "$work_directory/overlay.json" -vet=off -v ./internal/lab/protosim -run "$test" -seeds 2000 -stop-at-violation 2>&1) || true
   if ! violation=$(grep -m 1 -E "$pattern" <<<"$output"); then
@@ -40,6 +38,7 @@ run_mutant() {
     return 1
   fi
   printf '%s: caught:%.150s\n' "$name" "${violation#*_test.go:*:}"
+  rm -r "$work_directory"
 }
 
 check_mutant ownership-check-at-apply RandomRuns 'stale or wrong read|was confirmed|stale pin|; expected|assigned twice' \
@@ -181,6 +180,7 @@ check_mutant entry-delta RandomPaging 'stale or wrong read|; expected|failed wit
 check_mutant entry-copy-in-transfer DestinationKeepsTheCopy 'with entries .*; expected' \
   protocol/shard/entry_copy.go ' || copier.view.GetReceived(entryCopy.Site) < reply.Sequence' ''
 
-status=0
-for pid in "${pids[@]}"; do wait "$pid" || status=1; done
-exit "$status"
+# Bash can forget the exit status of a finished job, so each mutant that is caught removes its directory instead.
+wait
+uncaught=$(ls "$work_directory")
+[[ -z $uncaught ]] || { printf 'These mutants were not caught:\n%s\n' "$uncaught" >&2; exit 1; }

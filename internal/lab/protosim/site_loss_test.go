@@ -145,15 +145,23 @@ func TestStrandedCopyIsReclaimedOnlyIfNewest(t *testing.T) {
 }
 
 // No remaining site has a pointer to site 3, so a search for the directory ends at its home, which is already repaired.
+// The seed decides which site reads the directory before the repair, and when.
 func TestSecondLossSuspendsDeletionOfLostFragments(t *testing.T) {
-	runScenario(t, func(sim *simulation) {
-		started := newFixture(sim)
-		started.mounts[1].runTask(func() { started.mounts[1].moveFragments(3, started.target) })
-		sim.waitForSettlement()
-		sim.destroySite(sim.getSite(2))
-		sim.recoverCluster()
-		sim.destroySite(sim.getSite(3))
-		sim.recoverCluster()
+	const seedCount = 32
+	runInParallel(t, seedCount, func(index uint64) error {
+		_, err := runSimulation(*firstSeed+index, nil, func(sim *simulation) {
+			started := newFixture(sim)
+			started.mounts[1].runTask(func() { started.mounts[1].moveFragments(3, started.target) })
+			sim.waitForSettlement()
+			sim.destroySite(sim.getSite(2))
+			sim.recoverCluster()
+			sim.destroySite(sim.getSite(3))
+			sim.recoverCluster()
+		})
+		if err != nil {
+			return fmt.Errorf("-seed %d: %w", *firstSeed+index, err)
+		}
+		return nil
 	})
 }
 
