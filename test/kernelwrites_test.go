@@ -26,6 +26,7 @@ func TestKernelWritePaths(t *testing.T) {
 		"FailedAsynchronousWriteKeepsTheSize": checkFailedAsynchronousWrites,
 		"AsynchronousAppendKeepsItsOrder":     checkAsynchronousAppends,
 		"StoresKeepOtherBytesOfTheirPage":     checkStoresOfTwoMounts,
+		"StoresPrecedeALaterSave":             checkStoresBeforeSave,
 		"TouchFollowsAnEarlierWrite":          checkTouchOrder,
 		"WriteClearsPrivileges":               checkWriteClearsPrivileges,
 		"ScatteredCallIsAtomic":               checkScatteredCalls,
@@ -76,6 +77,17 @@ func checkAsynchronousAppends(t *testing.T, local, remote string) {
 			}
 		}
 	}
+}
+
+func checkStoresBeforeSave(t *testing.T, local, remote string) {
+	harness.RequireNoError(t, os.WriteFile(local, []byte("...."), 0o644))
+	mapped, saved := openTestFile(t, local, os.O_RDWR), openTestFile(t, remote, os.O_WRONLY)
+	mapping := mapTestFile(t, mapped, 4)
+	mapping[0] = 'S'
+	harness.RequireNoError(t, mapped.Close()) // The page stays cached.
+	copy(mapping, "SSS")
+	harness.RequireNoError(t, errors.Join(writeAt(saved, []byte("W."), 1), saved.Sync(), unix.Msync(mapping, unix.MS_SYNC)))
+	harness.RequireNoError(t, harness.CheckContent(remote, []byte("SW..")))
 }
 
 // Each round has stores of both mounts and a write in one page.

@@ -103,7 +103,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	attached.HasCachedReads = o.hasCachedReads
 	mounted := volume.New(volume.Config{
 		Connection: connection, MountPoint: mountPoint, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses, ListReferenced: attached.ListReferenced, GetProcess: fusefs.GetProcess,
-		MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: chooseBlockCacheBytes(o.blockCacheMiB, getMemoryBytes()),
+		WriteBackPages: attached.WriteBackPages, MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: chooseBlockCacheBytes(o.blockCacheMiB, getMemoryBytes()),
 	})
 	if mounted.HasRootSquash() {
 		attached.CheckSquashedAccess = mounted.CheckSquashedAccess

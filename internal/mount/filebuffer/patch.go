@@ -7,6 +7,8 @@ type Patch struct {
 	Offset uint64
 	// The bytes in which After differs from Before were stored. Both have the same length.
 	Before, After []byte
+	// DataVersion is the oldest that the file had when a page of the range was filled, or 0 if that is unknown.
+	DataVersion uint64
 }
 
 // GetEnd returns the file offset that follows the patch.

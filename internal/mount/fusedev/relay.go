@@ -11,13 +11,15 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 )
 
 // The kernel drops a dirty page only after the reply to its write-back. While the serving process is paused, another one
 // therefore relays: it moves each request into a queue in memory, and answers the write-backs. The serving process takes that
 // queue before anything that relies on a request having been received, so the order of the device is kept and no store is lost.
 
-// The values of relayHeader.owner. A relay reads no request during WriteUnlessWrittenBack.
+// The values of relayHeader.owner. A relay reads no request during WriteUnlessWrittenBack, until it has cancelled that reply.
 const (
 	relayIdle = iota
 	relayReading
@@ -27,6 +29,10 @@ const (
 // relayHeader is the first page of the queue. The requests follow it without gaps, and keep their offsets.
 type relayHeader struct {
 	owner atomic.Uint32
+	// replyLength is the first field of the reply that excludes the relay. The kernel reads it from here, and rejects the reply if it is 0.
+	replyLength atomic.Uint32
+	// replyThread is the procfs.OwnThread that writes it.
+	replyThread atomic.Uint32
 	// length is that of all requests so far.
 	length atomic.Int64
 }
@@ -84,7 +90,10 @@ func (relay *Relay) closeFiles() error {
 }
 
 // RecordExit must be called when the relaying process has exited.
-func (relay *Relay) RecordExit() { relay.header.owner.CompareAndSwap(relayReading, relayIdle) }
+func (relay *Relay) RecordExit() {
+	relay.header.replyLength.Store(0) // It may have been about to cancel a reply.
+	relay.header.owner.CompareAndSwap(relayReading, relayIdle)
+}
 
 // RelayRequests moves requests into the queue while isNeeded returns true. Only one call may be in progress.
 func (relay *Relay) RelayRequests(isNeeded func() bool) {
@@ -99,8 +108,8 @@ func (relay *Relay) RelayRequests(isNeeded func() bool) {
 
 // relayRequest reports whether the device had a request.
 func (relay *Relay) relayRequest(descriptor int, message []byte) (isFound bool) {
-	if !relay.header.owner.CompareAndSwap(relayIdle, relayReading) {
-		return false
+	if relay.header.owner.Swap(relayReading) == relayExcluded {
+		relay.cancelReply()
 	}
 	defer relay.header.owner.Store(relayIdle)
 	length, err := unix.Read(descriptor, message)
@@ -124,6 +133,12 @@ func (relay *Relay) relayRequest(descriptor int, message []byte) (isFound bool) 
 	}
 	_, _ = unix.Write(descriptor, getBytes(&reply)[:reply.Length]) // It fails if the request has ended.
 	return true
+}
+
+// cancelReply returns once the kernel has copied the reply that excluded the relay, or never will. No thread is paused inside that system call.
+func (relay *Relay) cancelReply() {
+	relay.header.replyLength.Store(0)
+	waitWhile(procfs.OwnThread(relay.header.replyThread.Load()).IsRunnable)
 }
 
 // serveQueue has server take the relayed requests until stopEvent is readable.
@@ -207,9 +222,14 @@ func (relay *Relay) takeRequest() error {
 	return nil
 }
 
-// excludeRelay takes all relayed requests, and keeps further ones in the device until allowRelay. Only one call may be in progress.
-func (relay *Relay) excludeRelay() (allowRelay func()) {
-	waitWhile(func() bool { return !relay.header.owner.CompareAndSwap(relayIdle, relayExcluded) })
+// excludeRelay takes all relayed requests, and keeps further ones in the device until allowRelay, or until the relay has cancelled
+// thread's reply of replyLength bytes. Only one call may be in progress.
+func (relay *Relay) excludeRelay(thread procfs.OwnThread, replyLength int) (allowRelay func()) {
+	waitWhile(func() bool {
+		relay.header.replyThread.Store(uint32(thread))
+		relay.header.replyLength.Store(uint32(replyLength))
+		return !relay.header.owner.CompareAndSwap(relayIdle, relayExcluded)
+	})
 	relay.takeRequests()
-	return func() { relay.header.owner.Store(relayIdle) }
+	return func() { relay.header.owner.CompareAndSwap(relayExcluded, relayIdle) }
 }

@@ -1,11 +1,13 @@
 package fusedev
 
 import (
+	"errors"
 	"runtime"
 	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 )
@@ -47,11 +49,18 @@ func (device *Device) ForgetWriteBacks(nodeID uint64) {
 }
 
 // WriteUnlessWrittenBack replies with data, unless an inode for which isRelevant is true has had a write-back with a higher
-// unique ID than earlierRequest. None is received between that check and the kernel's copy of data.
+// unique ID than earlierRequest. None is received between that check and the kernel's copy of data. It also
+// fails if the relay needs the device meanwhile.
 func (request *Request) WriteUnlessWrittenBack(data []byte, earlierRequest uint64, isRelevant func(nodeID uint64) bool) (isWritten bool) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	thread, err := procfs.GetOwnThread()
+	if err != nil {
+		return false
+	}
 	log := &request.worker.device.writeBacks
 	log.readLock.Lock()
-	allowRelay := request.worker.device.relay.excludeRelay()
+	allowRelay := request.worker.device.relay.excludeRelay(thread, outHeaderSize+len(data))
 	unlock := sync.OnceFunc(func() {
 		allowRelay()
 		log.readLock.Unlock()
@@ -62,13 +71,7 @@ func (request *Request) WriteUnlessWrittenBack(data []byte, earlierRequest uint6
 			return false
 		}
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	// After the copy, the reply to an asynchronous READ locks each page. A drop can hold that lock until its write-back is answered.
-	thread, err := procfs.GetOwnThread()
-	if err != nil {
-		return false
-	}
 	written := make(chan struct{})
 	defer close(written)
 	defer time.AfterFunc(blockedReplyInterval, func() {
@@ -81,6 +84,18 @@ func (request *Request) WriteUnlessWrittenBack(data []byte, earlierRequest uint6
 		}
 		unlock()
 	}).Stop()
-	request.WriteVector([][]byte{data})
+	return request.writeCancellableReply(data)
+}
+
+// writeCancellableReply is WriteVector with the length that excludeRelay has stored.
+func (request *Request) writeCancellableReply(data []byte) (isWritten bool) {
+	length := getBytes(&request.worker.device.relay.header.replyLength)
+	_, err := unix.Writev(request.descriptor, [][]byte{length, getBytes(&fuse.OutHeader{Unique: request.Unique})[len(length):], data})
+	if errors.Is(err, unix.EINVAL) {
+		return false
+	}
+	request.isAnswered = true
+	request.worker.readerCount.Add(1)
+	request.worker.checkReply(err)
 	return true
 }

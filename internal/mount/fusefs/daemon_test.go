@@ -60,6 +60,8 @@ type Daemon struct {
 	// nextDelay applies to one reply, between computing and writing it.
 	nextDelay atomic.Pointer[ReplyDelay]
 	isDelayed chan struct{}
+	// nextReadHandler replaces the handler of one READ.
+	nextReadHandler atomic.Pointer[fusedev.Handler]
 }
 
 // RemoteWrite writes Data at Offset and sets the size. It creates the file if necessary.
@@ -129,6 +131,9 @@ func runDaemon(mountPoint string) error {
 		if request.Opcode == fusedev.OpRead {
 			daemon.activeReadCount.Add(1)
 			defer daemon.activeReadCount.Add(-1)
+			if handle := daemon.nextReadHandler.Swap(nil); handle != nil {
+				return (*handle)(request)
+			}
 		}
 		daemon.applyDelay(request.Opcode, true)
 		defer daemon.applyDelay(request.Opcode, false)

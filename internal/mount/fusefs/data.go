@@ -24,6 +24,12 @@ type pageCache struct {
 	*fusedev.Device
 }
 
+// WriteBackPages is the value of volume.Config.WriteBackPages.
+func (mount *Mount) WriteBackPages(file uint64, stopFills func()) error {
+	mount.cache.WriteBackPages(file, stopFills)
+	return mount.served.Load().mappings.WaitForStores(file)
+}
+
 func (fs *fileSystem) readFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request)
 	file := fs.files.getState(input.Fh)

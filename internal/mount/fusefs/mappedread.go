@@ -30,6 +30,8 @@ const (
 	// maxReadingThreadCount bounds readingThreads, and maxEarlierRequestCount the requests that each element remembers.
 	maxReadingThreadCount  = 16 << 10
 	maxEarlierRequestCount = 64
+	// executionFlag is __FMODE_EXEC, with which execve(2) opens a program. The kernel reads that into its own memory.
+	executionFlag = 0x20
 )
 
 var (
@@ -134,7 +136,8 @@ func (fs *fileSystem) readDirectly(request request, input *fuse.ReadIn, file *op
 	case err != nil || length == 0:
 		request.TruncateOutput(0)
 		return err
-	case destination != nil && fs.copyToCaller(request, buffer[:length], destination) == nil:
+	case destination != nil && fs.copyToCaller(request, buffer[:length], destination) == nil,
+		destination == nil && input.Flags&executionFlag != 0:
 		request.WriteVector([][]byte{buffer[:length]})
 		return nil
 	default:

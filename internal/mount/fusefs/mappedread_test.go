@@ -3,6 +3,7 @@ package fusefs
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"runtime"
 	"strings"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/lab/history/workload"
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 // listPositionalReads returns pread(2) and the asynchronous reads.
@@ -104,4 +106,25 @@ func TestReadIntoAWriteOnlyMappingSucceeds(t *testing.T) {
 	_, err = unix.Read(int(mount.openFile("input", os.O_RDONLY).Fd()), mapping)
 	checkError(t, errors.Join(err, unix.Munmap(mapping)))
 	mount.expectContent("output", "new")
+}
+
+func TestProgramStartsWhileAMappingOfItsCallerIsWrittenBack(t *testing.T) {
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.abortOnHang()
+	const script = "#!/bin/sh\n"
+	program := mount.addFile("program", script)
+	mount.callDaemon("WriteFile", RemoteWrite{Name: "program", Size: len(script), Mode: 0o755})
+	mount.addFile("mapped", "old")
+	mount.mapForStores(mount.openFile("mapped", os.O_RDWR), 1)[0] = 'S'
+	mount.callDaemon("DropPagesBeforeNextRead", "mapped")
+	checkError(t, exec.Command(program).Run()) // The child shares this address space until execve(2) succeeds.
+}
+
+func (daemon *Daemon) DropPagesBeforeNextRead(name string, _ *bool) error {
+	entry, err := daemon.backend.Lookup(uninterruptible, fragment.RootID, name)
+	daemon.nextReadHandler.Store(new(fusedev.Handler(func(request *fusedev.Request) syscall.Errno {
+		daemon.fs.cache.DropPages(entry.Attributes.ID)
+		return daemon.fs.serveRequest(request)
+	})))
+	return err
 }

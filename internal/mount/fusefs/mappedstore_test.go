@@ -209,3 +209,5 @@ func (daemon *Daemon) ReadRemotely(name string, content *string) error {
 	*content = string(daemon.backend.files[daemon.backend.names[name]].data)
 	return nil
 }
+
+func (*memoryBackend) RetainWriteLease(uint64) bool { return true }

@@ -197,3 +197,34 @@ func TestWatchdogDropsDirtyPagesOfAPausedMountAndKeepsTheirStores(t *testing.T) 
 		t.Errorf("the file has %d stores (error %v), expected %d", strings.Count(string(actual), "S"), err, pageCount)
 	}
 }
+
+// PauseInNextReply stops the daemon after its check of the write-backs, of which there must have been one.
+func (daemon *Daemon) PauseInNextReply(bool, *bool) error {
+	daemon.nextReadHandler.Store(new(fusedev.Handler(func(request *fusedev.Request) syscall.Errno {
+		if request.WriteUnlessWrittenBack([]byte("R"), 0, func(uint64) bool { return unix.Tgkill(os.Getpid(), unix.Gettid(), unix.SIGSTOP) != nil }) {
+			return 0
+		}
+		return syscall.EINTR
+	})))
+	return nil
+}
+
+func TestWatchdogCancelsTheReplyThatExcludesIt(t *testing.T) {
+	mount := startMount(t, directReadsVariable+"=1") // The test is not parallel, since each child process writes the dirty page back.
+	mount.addFile("file", "old")
+	file := mount.openFile("file", os.O_RDWR)
+	mapping := mount.mapForStores(file, 3)
+	mapping[0] = 'S'
+	checkError(t, file.Sync())
+	mapping[1] = 'T'
+	mount.callDaemon("PauseInNextReply", false)
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer func() { checkError(t, mount.process.Signal(syscall.SIGCONT)) }()
+	reader.Go(func() {
+		if _, err := unix.Pread(int(file.Fd()), mapping[2:], 0); !errors.Is(err, syscall.EINTR) {
+			t.Errorf("the read into the dropped page returned error %v, expected EINTR", err)
+		}
+	})
+	waitUntil(t, "the dirty page is dropped", func() bool { return !isResident(t, mapping) })
+}

@@ -51,6 +51,8 @@ type Leases interface {
 	GetAttributes(ctx context.Context, id uint64) (volume.Attributes, error)
 	AcquireReadLease(ctx context.Context, file uint64) error
 	GetLeaseExpiry(file uint64) clock.Instant
+	AcquireWriteLease(ctx context.Context, file uint64) error
+	RetainWriteLease(file uint64) bool
 }
 
 // SetBackend must precede the first request.
@@ -159,6 +161,8 @@ type leaseWait struct {
 	isWithheld bool
 	// onDemand, if not nil, precedes each call of AcquireReadLease.
 	onDemand func()
+	// fill is nil unless the request is a READ into the page cache.
+	fill *fill
 	// result is not nil while a requestLease of waitForLease is running.
 	result chan error
 }
@@ -196,6 +200,9 @@ func (wait *leaseWait) requestLease(ctx context.Context) error {
 		time.Sleep(min(time.Duration(wait.attemptCount)*retryInterval, settleDuration))
 	}
 	cache.waitWhile(wait.file, leaseTimeout, func(pages *pageState) bool { return pages.revocationCount > 0 })
+	if err := cache.acquireWriteLease(ctx, wait.file, wait.fill); err != nil {
+		return err
+	}
 	switch expiry := cache.backend.GetLeaseExpiry(wait.file); {
 	case expiry.Sub(clock.Now()) > expiryMargin:
 		return nil

@@ -13,6 +13,7 @@
 //     blocking the path walks through their directory. Pages are dropped around the READ requests in progress.
 //   - An open file has pages, or a size below SizeMarker, only under a lease (cover.go). A closed file keeps
 //     both, and its next open compares them with the attributes.
+//   - A file that is open for reading and writing gets pages only under the write lease (stores.go).
 //   - If this process is paused or dies, the watchdog revokes each open file before its lease ends (watchdog.go).
 //   - The kernel's file size is raised before a GETATTR reports a larger one, unless the kernel must
 //     apply new permissions from that reply. It is exact before a short READ is answered.

@@ -28,6 +28,8 @@ type fill struct {
 	isCovered bool
 	// isOutdated states that a drop has left out its pages since it began to read.
 	isOutdated bool
+	// lacksWriteLease states that its latest attempt has failed for that reason, and isWriteLeaseDenied that the owner grants none.
+	lacksWriteLease, isWriteLeaseDenied bool
 	// waitingSince is when its first attempt failed, or 0.
 	waitingSince instant
 	// wakeup ends its wait for a lease.
@@ -40,6 +42,7 @@ type fill struct {
 func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, read ReadFunc, prefetch func(), buffer []byte, offset uint64) (int, error) {
 	current := &fill{byteRange: byteRange{offset, offset + uint64(len(buffer))}, wakeup: make(chan struct{}, 1)}
 	wait := cache.beginLeaseWait(file)
+	wait.fill = current
 	var refusal error
 	hasLease := cache.backend.GetLeaseExpiry(file) != 0
 	cache.updateNode(file, func(node *node) {
@@ -96,7 +99,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 	})
 	if isDrained {
 		return 0, nil
-	} else if !isCovered {
+	} else if !cache.checkWriteLease(file, current) || !isCovered {
 		return 0, errNotCovered
 	}
 	uncover := func() { cache.updateNode(file, func(*node) { current.isCovered = false }) }

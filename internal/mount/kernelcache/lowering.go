@@ -101,7 +101,8 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 	const lookupCount = 2
 	var isWriting bool
 	cache.updateNode(file, func(node *node) {
-		if isWriting = len(node.pages.preparedWrites) > 0 || node.pages.size.misplacedAt != 0 || node.pages.areFillsHeld(); !isWriting {
+		areFillsDelayed := node.pages.areFillsHeld() || node.pages.lacksWriteLease() && node.pages.wakeFills(0)
+		if isWriting = len(node.pages.preparedWrites) > 0 || node.pages.size.misplacedAt != 0 || areFillsDelayed; !isWriting {
 			node.pages.size.pendingLookupCount += lookupCount
 			node.openCount += lookupCount // The counts must outlive a concurrent close.
 		}
@@ -142,6 +143,7 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 func (cache *Cache) finishLookups(file uint64) {
 	cache.checkNotification(cache.kernel.InvalidateAttributes(file)) // Later replies are ignored.
 	var awaitedCount uint64
+	start := getNow()
 	cache.waitWhile(file, lookupTimeout, func(pages *pageState) bool {
 		size := &pages.size
 		// The next holder of the lock can be waiting for this recall, with a request that is not recorded.
@@ -151,7 +153,8 @@ func (cache *Cache) finishLookups(file uint64) {
 			awaitedCount = size.resizeCount
 			go cache.startLockWait(file)
 		}
-		if pages.isFinishingLookups = (len(size.lookups) > 0 || isResizing) && pages.hasGrace(); pages.isFinishingLookups {
+		pages.isResizeBlocked = isResizing && getNow() > start.addDuration(ReplyMargin)
+		if pages.isFinishingLookups = (len(size.lookups) > 0 && !pages.lacksWriteLease() || isResizing) && pages.hasGrace(); pages.isFinishingLookups {
 			pages.wakeFills(0)
 		}
 		return pages.isFinishingLookups

@@ -57,6 +57,8 @@ type pageState struct {
 	// recalledExpiry is the expiry that they have revoked. With isFinishingLookups, it still covers READ requests.
 	recalledExpiry     clock.Instant
 	isFinishingLookups bool
+	// isResizeBlocked states that a recall has waited ReplyMargin for a truncation, which then waits for a READ.
+	isResizeBlocked bool
 	// waitingCount counts those that still wait for READ requests, and have sent no notification.
 	waitingCount int
 

@@ -16,6 +16,9 @@ import (
 const maxFillGap = 10 * time.Millisecond
 
 func (pages *pageState) hasWaitingReaders() bool {
+	if pages.lacksWriteLease() { // They are queued behind the writer that would wait for them.
+		return false
+	}
 	if slices.ContainsFunc(pages.fills, func(current *fill) bool { return current.waitingSince != 0 }) {
 		return true
 	}

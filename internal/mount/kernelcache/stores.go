@@ -1,7 +1,11 @@
 package kernelcache
 
 import (
+	"context"
+	"errors"
 	"math"
+	"slices"
+	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 )
@@ -15,6 +19,14 @@ func (cache *Cache) MayHaveStores(file uint64) (isPossible bool) {
 }
 
 func (pages *pageState) mayHaveStores() bool { return pages.storerCount > 0 && pages.filledAt != 0 }
+
+// isUsedForStores is MayHaveStores, which is also true during the first READ.
+func (cache *Cache) isUsedForStores(file uint64) (isUsed bool) {
+	cache.updateNode(file, func(node *node) {
+		isUsed = node.pages.mayHaveStores() || node.pages.storerCount > 0 && len(node.pages.fills) > 0
+	})
+	return isUsed
+}
 
 // RecordWriteBack records that pages of file have bytes that are not saved.
 func (cache *Cache) RecordWriteBack(file uint64) {
@@ -45,4 +57,53 @@ func (cache *Cache) recallFile(file uint64) {
 func (cache *Cache) IsDropUrgent(file uint64) (isUrgent bool) {
 	cache.updateNode(file, func(node *node) { isUrgent = node.pages.recallingCount+node.pages.writeCount > 0 })
 	return isUrgent || cache.backend.GetLeaseExpiry(file).Sub(clock.Now()) <= expiryMargin
+}
+
+// checkWriteLease reports whether current may fill pages now. Those that can receive stores need the write lease.
+func (cache *Cache) checkWriteLease(file uint64, current *fill) bool {
+	var isNeeded bool
+	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		isNeeded = pages.storerCount > 0 && !current.isWriteLeaseDenied && (!pages.isFinishingLookups || !pages.isResizeBlocked)
+		current.lacksWriteLease = current.lacksWriteLease && isNeeded
+	})
+	if !isNeeded {
+		return true
+	}
+	isHeld := cache.backend.RetainWriteLease(file)
+	cache.updateNode(file, func(*node) { current.lacksWriteLease, current.isCovered = !isHeld, current.isCovered && isHeld })
+	return isHeld
+}
+
+// acquireWriteLease does nothing unless current, which may be nil, lacks that lease. A file that cannot be written stays readable.
+func (cache *Cache) acquireWriteLease(ctx context.Context, file uint64, current *fill) error {
+	var isNeeded bool
+	if cache.updateNode(file, func(*node) { isNeeded = current != nil && current.lacksWriteLease }); !isNeeded {
+		return nil
+	}
+	err := cache.backend.AcquireWriteLease(ctx, file)
+	if errors.Is(err, syscall.EHOSTUNREACH) {
+		return err
+	}
+	cache.updateNode(file, func(*node) { current.isWriteLeaseDenied = err != nil })
+	return nil
+}
+
+// lacksWriteLease reports whether a READ waits for the write lease, and thus perhaps for a recall.
+func (pages *pageState) lacksWriteLease() bool {
+	return slices.ContainsFunc(pages.fills, func(current *fill) bool { return current.lacksWriteLease })
+}
+
+// WriteBackPages precedes the release of the write lease of file. It serves the READ requests that have waited for that
+// lease, and returns once the kernel has written back and dropped each page that was filled before stopFills.
+func (cache *Cache) WriteBackPages(file uint64, stopFills func()) {
+	cache.updateNode(file, func(node *node) {
+		for _, current := range node.pages.fills {
+			current.lacksWriteLease = false
+		}
+	})
+	cache.serveWaitingReaders(file)
+	cache.recallFile(file)
+	stopFills()
+	cache.DropPages(file)
 }

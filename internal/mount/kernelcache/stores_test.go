@@ -14,3 +14,5 @@ func TestDiscardedStoresOfAClosedFileAreDroppedAtItsNextOpen(t *testing.T) {
 		t.Error("the open kept the pages, expected a drop")
 	}
 }
+
+func (*leasedFile) RetainWriteLease(uint64) bool { return true }

@@ -235,10 +235,11 @@ func (cache *Cache) MarkAfterTruncation(file uint64) (marker uint64, isMarked bo
 }
 
 func (cache *Cache) markIfContended(file uint64) (marker uint64, isMarked bool) {
+	lacksWriteLease := cache.isUsedForStores(file) && !cache.backend.RetainWriteLease(file) // A READ can then wait for a recall.
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		isInUse := len(pages.fills) > 0 || pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)
-		isMarked = pages.userCount > 0 && (pages.expiry == 0 || isInUse && getNow() < node.contendedUntil)
+		isMarked = pages.userCount > 0 && (pages.expiry == 0 || lacksWriteLease || isInUse && getNow() < node.contendedUntil)
 		pages.size.isResizePending = !isMarked
 		pages.size.resizeCount++
 	})

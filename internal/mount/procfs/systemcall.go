@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -87,17 +88,28 @@ func (thread Thread) ReadDescriptor(descriptor uint32) (position uint64, flags u
 	return position, flags, err
 }
 
-// OwnThread is the directory of a thread of this process, relative to /proc. That can belong to another PID namespace.
-type OwnThread string
+// OwnThread is a thread of the mount process, by its ID in the PID namespace of /proc, which may be another one.
+type OwnThread uint32
 
 // GetOwnThread returns the calling thread, to which the goroutine must be locked.
 func GetOwnThread() (OwnThread, error) {
 	directory, err := os.Readlink("/proc/thread-self")
-	return OwnThread(directory), err
+	if err != nil {
+		return 0, err
+	}
+	id, err := strconv.ParseUint(path.Base(directory), 10, 32)
+	return OwnThread(id), err
+}
+
+func (thread OwnThread) readStatus() Status {
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread)) // An empty status has no state.
+	return Status(content)
 }
 
 // IsBlocked reports whether thread is in an uninterruptible sleep.
 func (thread OwnThread) IsBlocked() bool {
-	content, _ := os.ReadFile("/proc/" + string(thread) + "/status") // An empty status has no state.
-	return strings.HasPrefix(Status(content).getField("State"), "D")
+	return strings.HasPrefix(thread.readStatus().getField("State"), "D")
 }
+
+// IsRunnable reports whether thread has or waits for a processor.
+func (thread OwnThread) IsRunnable() bool { return thread.readStatus().IsRunnable() }

@@ -19,7 +19,7 @@ const (
 	commitCreateOnly commitMode = iota
 	// commitAndKeep commits the bytes too. It releases the lease only together with a buffered create.
 	commitAndKeep
-	// commitAndRelease also releases the write lease. It gives up bytes that the owner rejects.
+	// commitAndRelease also releases the write lease, unless pages need that. It gives up bytes that the owner rejects.
 	commitAndRelease
 )
 
@@ -54,7 +54,7 @@ func (writer *fileWriter) commitInBackground() {
 		mode, delay = commitCreateOnly, commitInterval-createDelay
 	case writer.isReleaseDue():
 		writer.split.dueFence = 0
-	case writer.hasUnsavedState():
+	case writer.hasUnsavedState() || writer.isMapped():
 		mode = commitAndKeep
 	default:
 		mode = writer.getReleaseMode()
@@ -69,6 +69,8 @@ func (writer *fileWriter) commitInBackground() {
 type commitAttempt struct {
 	mutation *pb.Mutation
 	commit   *pb.CommitWrite
+	// dataVersion is that of the file after the commit, or 0 if it has none of the buffer's bytes.
+	dataVersion uint64
 }
 
 // commitBuffer sends what mode selects, as one mutation. The caller holds operation.
@@ -89,6 +91,9 @@ func (writer *fileWriter) commitBuffer(mode commitMode) error {
 		return writer.handleFailure(mode, err, false)
 	}
 	isCreate, attempt := writer.pending != nil, writer.buildAttempt(mode, change)
+	if change != nil {
+		attempt.dataVersion = max(base.GetDataVersion(), firstDataVersion) + 1
+	}
 	if _, err := writer.volume.sendMutation(writer.volume.background, attempt.mutation); err != nil {
 		if session.IsOutcomeUnknown(err) {
 			if writer.isUncertain = true; isCreate || change != nil {
@@ -100,27 +105,31 @@ func (writer *fileWriter) commitBuffer(mode commitMode) error {
 	if content := attempt.commit.Change.GetInlineContent(); content != nil {
 		writer.volume.session.SetContent(writer.state.id, max(base.GetDataVersion(), firstDataVersion)+1, content)
 	}
-	writer.finishCommit(attempt.commit)
+	writer.finishCommit(&attempt)
 	return nil
 }
 
 func (writer *fileWriter) buildAttempt(mode commitMode, change *pb.ContentChange) commitAttempt {
-	commit := &pb.CommitWrite{Fence: writer.Fence, Change: change, Release: mode == commitAndRelease}
+	commit := &pb.CommitWrite{Fence: writer.Fence, Change: change, Release: mode == commitAndRelease && writer.beginRelease()}
 	if writer.pending == nil {
-		return commitAttempt{newCommitMutation(writer.state.id, commit), commit}
+		return commitAttempt{mutation: newCommitMutation(writer.state.id, commit), commit: commit}
 	}
 	if change == nil {
 		commit.Change = writer.pending.content
 	} else {
 		// The first fsync of a new file is nearly always its last write, so a separate release would cost
 		// most saves another log entry. A further write acquires the lease again.
-		commit.Release = true
+		commit.Release = writer.beginRelease()
 	}
-	return commitAttempt{writer.pending.buildMutation(commit), commit}
+	return commitAttempt{mutation: writer.pending.buildMutation(commit), commit: commit}
 }
 
 // finishCommit forgets what the owner has accepted.
-func (writer *fileWriter) finishCommit(commit *pb.CommitWrite) {
+func (writer *fileWriter) finishCommit(attempt *commitAttempt) {
+	commit := attempt.commit
+	writer.mutex.Lock()
+	writer.stores.lastOwnVersion = max(writer.stores.lastOwnVersion, attempt.dataVersion)
+	writer.mutex.Unlock()
 	writer.isUncertain = false
 	writer.clearPending()
 	if commit.Change != nil {
@@ -152,7 +161,7 @@ func (writer *fileWriter) confirmAttempt() error {
 	}
 	writer.unconfirmed, writer.isUncertain = nil, false
 	if err == nil {
-		writer.finishCommit(attempt.commit)
+		writer.finishCommit(attempt)
 	}
 	return nil
 }

@@ -44,6 +44,7 @@ type fileWriter struct {
 	generation uint64
 	// uploads is guarded by mutex.
 	uploads uploadState
+	stores  storeLease
 
 	// These are guarded by operation.
 	// isUncertain states that the outcome of a mutation under this lease is unknown. No write is
@@ -66,6 +67,7 @@ func (volume *Volume) getFileWriter(state *inodeState) *fileWriter {
 	return loadOrCreate(&state.fileWriter, func() *fileWriter {
 		writer := &fileWriter{buffer: new(filebuffer.Buffer), unsavedHandles: map[*Handle]struct{}{}}
 		writer.volume, writer.state, writer.onTimer = volume, state, writer.commitInBackground
+		writer.onAcquisition = writer.stores.recordAcquisition
 		writer.uploads.changed = sync.NewCond(&writer.mutex)
 		return writer
 	})

@@ -47,12 +47,19 @@ func (volume *Volume) newHandle(caller *pb.Credentials, file uint64, flags int) 
 	if isWritable(flags) {
 		state.writableCount.Add(1)
 	}
+	if flags&syscall.O_ACCMODE == syscall.O_RDWR {
+		state.storerCaller.Store(caller)
+		state.storerCount.Add(1)
+	}
 	return &Handle{volume: volume, state: state, caller: caller, flags: flags, number: state.handleCount.Add(1), openedAt: clock.Now()}
 }
 
 func (handle *Handle) closeState() {
 	if isWritable(handle.flags) {
 		handle.state.writableCount.Add(-1)
+	}
+	if handle.flags&syscall.O_ACCMODE == syscall.O_RDWR {
+		handle.state.storerCount.Add(-1)
 	}
 	handle.volume.states.closeState(handle.state)
 }
@@ -95,12 +102,11 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 // truncateAtOpen truncates the file and acquires its write lease with one mutation.
 func (handle *Handle) truncateAtOpen(ctx context.Context) error {
 	writer := handle.volume.getFileWriter(handle.state)
-	writer.operation.Lock()
-	defer writer.operation.Unlock()
 	// The acquisition may be queued behind that of another mount, which waits for this release.
-	if err := writer.commitBuffer(commitAndRelease); writer.Fence != 0 {
+	if err := writer.lockWithoutLease(); err != nil {
 		return err
 	}
+	defer writer.operation.Unlock()
 	acquire := &pb.AcquireWrite{Truncate: true, Cleared: handle.volume.getClearedPrivileges(ctx, handle.caller)}
 	return writer.acquireFileLease(ctx, handle.caller, acquire, handle.state.getLockLossCount())
 }
@@ -138,7 +144,7 @@ func (handle *Handle) Sync(context.Context) error {
 	return cmp.Or(handle.reportFailure(), err)
 }
 
-// saveWrites commits the file's buffer and gives up its write lease.
+// saveWrites commits the file's buffer and gives up its write lease, unless pages need that.
 func (handle *Handle) saveWrites() error {
 	writer := handle.state.fileWriter.Load()
 	if writer == nil || !isWritable(handle.flags) {

@@ -3,6 +3,8 @@ package volume
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 const (
@@ -23,6 +25,9 @@ type inodeState struct {
 	referenceCount, openCount int
 	// writableCount counts the handles that are open for writing.
 	writableCount atomic.Int32
+	// storerCount counts those that are also open for reading, and so can back a writable mapping. storerCaller has opened the latest.
+	storerCount  atomic.Int32
+	storerCaller atomic.Pointer[pb.Credentials]
 
 	// handleCount counts all handles that have been created, and so numbers them from 1.
 	handleCount atomic.Uint64

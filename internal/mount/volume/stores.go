@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ func (handle *Handle) ApplyPatches(ctx context.Context, listPatches func() []fil
 			if !isBuffered || writer.Fence != fence {
 				return errLeaseChanged
 			}
-			if err := handle.checkStoreLocks(); err != nil {
+			if err := cmp.Or(handle.checkStoreLocks(), writer.stores.checkPatches(patches)); err != nil {
 				return err
 			}
 			isApplied = true

@@ -110,3 +110,28 @@ func TestChangesOfContentClearPrivilegesThatAnotherMountHasSet(t *testing.T) {
 		}
 	}
 }
+
+func TestStoresUnderAFencedLeaseAreAppliedUnlessAnotherMountHasWritten(t *testing.T) {
+	cluster, near, far := startTwoSites(t)
+	ctx, handles, patches := t.Context(), map[string]*Handle{}, map[string]filebuffer.Patch{}
+	for _, name := range []string{"read", "written"} {
+		handles[name] = far.createDirtyFile(cluster, name, []byte("old"))
+		requireErrno(t, handles[name].Sync(ctx), 0)
+		patches[name] = filebuffer.Patch{Before: []byte("o"), After: []byte("S"), DataVersion: far.inspectInode(handles[name].GetFile()).DataVersion}
+		requireErrno(t, errors.Join(handles[name].Write(ctx, []byte("own bytes"), 0), handles[name].Sync(ctx)), 0)
+	}
+	cluster.GetLink(1, 2).SetDown(true)
+	near.requireContent(handles["read"].GetFile(), []byte("own bytes"))
+	near.replaceContent(handles["written"].GetFile(), "other")
+	cluster.GetLink(1, 2).SetDown(false)
+	for name, expected := range map[string]syscall.Errno{"read": 0, "written": syscall.EIO} {
+		var err error
+		cluster.WaitUntil("the owner is reachable", func() bool {
+			err = handles[name].ApplyPatches(ctx, buildPatchLister(patches[name]))
+			return !errors.Is(err, syscall.EHOSTUNREACH)
+		})
+		requireErrno(t, err, expected)
+	}
+	near.requireContent(handles["read"].GetFile(), []byte("Swn bytes"))
+	near.requireContent(handles["written"].GetFile(), []byte("other"))
+}

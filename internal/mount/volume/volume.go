@@ -49,6 +49,9 @@ type Config struct {
 	MountPoint string
 	// WaitForCloses returns once Release has returned for each handle of file that the application has closed.
 	WaitForCloses func(file uint64)
+	// WriteBackPages drops the pages of file, and returns once their stores are applied or lost. It calls stopFills before the
+	// last drop. Only callers of RetainWriteLease and AcquireWriteLease need it.
+	WriteBackPages func(file uint64, stopFills func()) error
 	// ListReferenced returns those of orphans that the application refers to without a handle.
 	ListReferenced func(orphans []uint64) []uint64
 	// GetProcess returns the process of a thread of prefetch.WithThread and its parent, or zeros.

@@ -26,6 +26,8 @@ type writeLease struct {
 	state  *inodeState
 	// onTimer runs, with operation held, when timer fires while the lease is held.
 	onTimer func()
+	// onAcquisition, if not nil, runs under mutex when acquireLease adopts a lease.
+	onAcquisition func(dataVersion uint64)
 
 	// operation serialises everything that acquires, uses or ends the lease, except reads.
 	operation sync.Mutex
@@ -69,6 +71,9 @@ func (lease *writeLease) acquireLease(ctx context.Context, caller *pb.Credential
 	close(lease.acquisition)
 	lease.acquisition = nil
 	if granted := view.Inode.GetWriter(); granted.GetMount() == volume.session.GetMountID() && lease.adoptLocked(granted.Fence) {
+		if lease.onAcquisition != nil {
+			lease.onAcquisition(view.Inode.DataVersion)
+		}
 		return granted, nil
 	}
 	return nil, err
@@ -148,20 +153,22 @@ func (volume *Volume) startRelease(id, fence uint64) {
 		if fragment.IsDirectory(id) {
 			volume.creates.recordRecall(id)
 			writer := volume.getDirectoryWriter(state)
-			lease, release = &writer.writeLease, writer.releaseLease
+			lease, release = &writer.writeLease, func() error {
+				writer.operation.Lock()
+				defer writer.operation.Unlock()
+				if writer.Fence != fence {
+					return nil
+				}
+				return writer.releaseLease()
+			}
 		} else {
 			writer := volume.getFileWriter(state)
-			lease, release = &writer.writeLease, func() error { return writer.commitBuffer(writer.getReleaseMode()) }
+			lease, release = &writer.writeLease, func() error { return writer.releaseFileLease(fence, writer.getReleaseMode) }
 		}
 		if !lease.checkAdopted(fence) {
 			_, _ = volume.sendCommit(id, &pb.CommitWrite{Fence: fence, Release: true})
 			return
 		}
-		// The write that acquired the lease holds operation until its bytes are in the buffer.
-		lease.operation.Lock()
-		defer lease.operation.Unlock()
-		if lease.Fence == fence {
-			_ = release()
-		}
+		_ = release()
 	}()
 }

@@ -18,6 +18,12 @@ var (
 	zeroPage = make([]byte, pageSize)
 )
 
+// cleanPage is the content of a page before its stores, and the file's data version at its fill.
+type cleanPage struct {
+	content     []byte
+	dataVersion uint64
+}
+
 // ReadFunc is volume.Handle.Read.
 type ReadFunc = func(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error)
 
@@ -31,7 +37,7 @@ func (tracker *Tracker) WrapRead(id uint64, read ReadFunc) ReadFunc {
 		file.waitForLimits()
 		length, attributes, err := file.readPages(ctx, read, buffer, offset)
 		for start := 0; err == nil && start+pageSize <= len(buffer); start += pageSize {
-			file.recordPage(offset+uint64(start), buffer[start:start+pageSize])
+			file.recordPage(offset+uint64(start), buffer[start:start+pageSize], attributes.DataVersion)
 		}
 		return length, attributes, err
 	}
@@ -64,7 +70,7 @@ func (file *mappedFile) readPages(ctx context.Context, read ReadFunc, buffer []b
 }
 
 // recordPage records the content of the clean page at offset.
-func (file *mappedFile) recordPage(offset uint64, content []byte) {
+func (file *mappedFile) recordPage(offset uint64, content []byte, dataVersion uint64) {
 	tracker, kept := file.tracker, zeroPage
 	if !bytes.Equal(content, zeroPage) {
 		kept = bytes.Clone(content)
@@ -79,10 +85,10 @@ func (file *mappedFile) recordPage(offset uint64, content []byte) {
 		tracker.filledFileCount.Add(1)
 	}
 	if file.cleanPages == nil {
-		file.cleanPages = map[uint64][]byte{}
+		file.cleanPages = map[uint64]cleanPage{}
 	}
 	previousCount := len(file.cleanPages)
-	file.cleanPages[offset] = kept
+	file.cleanPages[offset] = cleanPage{kept, dataVersion}
 	if tracker.pageCount.Add(int64(len(file.cleanPages)-previousCount)) > int64(tracker.limits.PageCount) && !tracker.isEvicting.Swap(true) {
 		go tracker.evictLargestFile()
 	}
@@ -115,33 +121,37 @@ func (tracker *Tracker) evictLargestFile() {
 	tracker.pageCount.Add(-int64(len(evicted)))
 }
 
-// getCleanPage returns what the page at offset held before its stores, or nil if no READ has filled it.
+// getCleanPage returns what the page at offset held before its stores, or the zero value if no READ has filled it.
 // isEvicted states that the kernel is dropping the page.
-func (file *mappedFile) getCleanPage(offset uint64) (content []byte, isEvicted bool) {
+func (file *mappedFile) getCleanPage(offset uint64) (page cleanPage, isEvicted bool) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	if content = file.cleanPages[offset]; content != nil {
-		return content, false
+	if page = file.cleanPages[offset]; page.content != nil {
+		return page, false
 	}
-	content = file.evictedPages[offset]
-	return content, content != nil
+	page, isEvicted = file.evictedPages[offset]
+	return page, isEvicted
 }
 
 // replaceEvictedPage is recordPage for a page that the kernel is dropping.
 func (file *mappedFile) replaceEvictedPage(offset uint64, content []byte) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	if file.evictedPages[offset] != nil {
-		file.evictedPages[offset] = bytes.Clone(content)
+	if page, isFound := file.evictedPages[offset]; isFound {
+		file.evictedPages[offset] = cleanPage{bytes.Clone(content), page.dataVersion}
 	}
 }
 
 // buildPatch returns the stores in data, which starts at a page. Its After is empty if there are none.
 func (file *mappedFile) buildPatch(data []byte, offset uint64) filebuffer.Patch {
 	before, page := make([]byte, len(data)), make([]byte, pageSize)
+	var dataVersion uint64
 	for start := 0; start < len(data); start += pageSize {
-		clean, isEvicted := file.getCleanPage(offset + uint64(start))
-		dirty := data[start:min(start+pageSize, len(data))]
+		recorded, isEvicted := file.getCleanPage(offset + uint64(start))
+		clean, dirty := recorded.content, data[start:min(start+pageSize, len(data))]
+		if recorded.dataVersion != 0 && (dataVersion == 0 || recorded.dataVersion < dataVersion) {
+			dataVersion = recorded.dataVersion
+		}
 		if clean == nil { // All its bytes count as stored.
 			clean = make([]byte, pageSize)
 			for index, value := range dirty {
@@ -153,7 +163,7 @@ func (file *mappedFile) buildPatch(data []byte, offset uint64) filebuffer.Patch 
 		if copy(page, dirty); isEvicted {
 			file.replaceEvictedPage(offset+uint64(start), page)
 		} else {
-			file.recordPage(offset+uint64(start), page)
+			file.recordPage(offset+uint64(start), page, recorded.dataVersion)
 		}
 	}
 	start, end := 0, len(data)
@@ -163,5 +173,5 @@ func (file *mappedFile) buildPatch(data []byte, offset uint64) filebuffer.Patch 
 	for start < end && data[end-1] == before[end-1] {
 		end--
 	}
-	return filebuffer.Patch{Offset: offset + uint64(start), Before: bytes.Clone(before[start:end]), After: bytes.Clone(data[start:end])}
+	return filebuffer.Patch{Offset: offset + uint64(start), Before: bytes.Clone(before[start:end]), After: bytes.Clone(data[start:end]), DataVersion: dataVersion}
 }

@@ -5,6 +5,7 @@
 //   - Only a file with a handle that is open for reading and writing is tracked. mmap(2) of such a handle
 //     drops the file's pages, so each page that becomes dirty was filled while its file was tracked.
 //   - A write-back holds up no notification that a recall waits for, because the write lease waits for the recall.
+//   - A patch has the data version of its pages, so that it undoes no later write of another mount.
 //   - Stores that the kernel has handed over are visible on this mount, and are applied in order. They stay
 //     queued while the owner is unreachable. Their loss is reported to the handles, never to the kernel,
 //     which would pass the error to the next caller on any descriptor.
@@ -71,7 +72,7 @@ type mappedFile struct {
 	mutex sync.Mutex
 	// cleanPages has what the kernel's pages held when they were last clean, by offset. evictedPages
 	// is its previous value while the kernel drops those pages. The contents are immutable.
-	cleanPages, evictedPages map[uint64][]byte
+	cleanPages, evictedPages map[uint64]cleanPage
 	// isRemoved states that the file is no longer tracked.
 	isRemoved bool
 	// wasFilled states that a page has been recorded.

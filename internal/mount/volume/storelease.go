@@ -1,0 +1,164 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// The kernel reports no store into a mapping, and a store that waited for the write lease would follow the later writes of
+// other mounts. So the pages that can receive stores exist only under the write lease, and its release writes them back
+// first. See journal/bug-321-stores-after-munmap.md.
+
+var errStoresOvertaken = fmt.Errorf("another mount has changed the file since the stores' pages were filled: %w", syscall.EIO)
+
+// storeLease is the part of a fileWriter that concerns mappings. writeLease.mutex guards all but releaseMutex.
+type storeLease struct {
+	// releaseMutex is held during releaseFileLease. It precedes writeLease.operation.
+	releaseMutex sync.Mutex
+	// mappedFence is the write lease under which pages may exist. None are filled under closedFence, whose release has begun.
+	mappedFence, closedFence uint64
+	// Only this mount has changed the file from the data version firstOwnVersion to lastOwnVersion.
+	firstOwnVersion, lastOwnVersion uint64
+}
+
+// recordAcquisition takes the data version that came with a write lease.
+func (stores *storeLease) recordAcquisition(dataVersion uint64) {
+	if dataVersion != stores.lastOwnVersion {
+		stores.firstOwnVersion, stores.lastOwnVersion = dataVersion, dataVersion
+	}
+}
+
+// checkPatches fails if a fence has let another mount write after the stores of patches, which would then undo that write.
+func (stores *storeLease) checkPatches(patches []filebuffer.Patch) error {
+	for _, patch := range patches {
+		if patch.DataVersion != 0 && patch.DataVersion < stores.firstOwnVersion {
+			return errStoresOvertaken
+		}
+	}
+	return nil
+}
+
+// RetainWriteLease reports whether this mount has the write lease of file. If so, Config.WriteBackPages precedes its
+// release while the file is open for reading and writing. It never waits for a request.
+func (volume *Volume) RetainWriteLease(file uint64) bool {
+	writer := volume.states.findState(file).fileWriter.Load()
+	if writer == nil {
+		return false
+	}
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if writer.Fence == 0 || writer.Fence == writer.stores.closedFence {
+		return false
+	}
+	writer.stores.mappedFence = writer.Fence
+	return writer.peekLeasedInode() != nil
+}
+
+// AcquireWriteLease waits for the lease that RetainWriteLease needs. It can be released again before the call returns.
+func (volume *Volume) AcquireWriteLease(ctx context.Context, file uint64) error {
+	if volume.RetainWriteLease(file) {
+		return nil
+	}
+	state := volume.states.retainState(file)
+	defer volume.states.releaseState(state)
+	writer := volume.getFileWriter(state)
+	writer.mutex.Lock()
+	fence, isClosed := writer.Fence, writer.Fence == writer.stores.closedFence
+	writer.mutex.Unlock()
+	if fence != 0 && isClosed {
+		if err := writer.releaseFileLease(fence, writer.getReleaseMode); GetErrno(err) == syscall.EHOSTUNREACH { // Other failures go to the handles that wrote.
+			return err
+		}
+	}
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	if writer.Fence == 0 {
+		err := writer.acquireFileLease(ctx, state.storerCaller.Load(), new(pb.AcquireWrite), state.getLockLossCount())
+		if err != nil && !errors.Is(err, errLockLost) {
+			return err
+		}
+	}
+	if volume.RetainWriteLease(file) {
+		return nil
+	}
+	_, err := writer.revalidateLease(ctx)
+	return err
+}
+
+func (writer *fileWriter) isMappedLocked() bool {
+	return writer.stores.mappedFence == writer.Fence && writer.state.storerCount.Load() > 0 && !writer.volume.isClosing.Load()
+}
+
+func (writer *fileWriter) isMapped() bool {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return writer.isMappedLocked()
+}
+
+// beginRelease returns false if pages need the write lease. The caller holds operation.
+func (writer *fileWriter) beginRelease() bool {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if writer.isMappedLocked() {
+		return false
+	}
+	writer.stores.mappedFence, writer.stores.closedFence = 0, writer.Fence
+	return true
+}
+
+// releaseFileLease commits the buffer and the stores of all mappings, and releases the lease with fence if getMode
+// selects that. No page is filled under it afterwards, so a deferred release needs no further write-back.
+func (writer *fileWriter) releaseFileLease(fence uint64, getMode func() commitMode) error {
+	writer.stores.releaseMutex.Lock()
+	defer writer.stores.releaseMutex.Unlock()
+	// The call that acquired the lease holds operation until it has used it.
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	if writer.Fence == fence && fence != 0 && !writer.beginRelease() {
+		writer.operation.Unlock() // ApplyPatches needs it.
+		err := writer.writeBackPages(fence)
+		if writer.operation.Lock(); err != nil {
+			writer.refusalCount.Add(1)
+			return err
+		}
+	}
+	if writer.Fence != fence {
+		return nil
+	}
+	return writer.commitBuffer(getMode())
+}
+
+func (writer *fileWriter) writeBackPages(fence uint64) error {
+	err := writer.volume.config.WriteBackPages(writer.state.id, func() {
+		writer.mutex.Lock()
+		defer writer.mutex.Unlock()
+		writer.stores.closedFence = max(writer.stores.closedFence, fence)
+	})
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if err == nil && writer.stores.mappedFence == fence {
+		writer.stores.mappedFence = 0
+	}
+	return err
+}
+
+// lockWithoutLease locks operation once no write lease is held. After a failure it is not locked.
+func (writer *fileWriter) lockWithoutLease() (err error) {
+	for released := uint64(0); ; {
+		writer.operation.Lock()
+		fence := writer.Fence
+		if fence == 0 {
+			return nil
+		}
+		if writer.operation.Unlock(); fence == released {
+			return err
+		}
+		released, err = fence, writer.releaseFileLease(fence, func() commitMode { return commitAndRelease })
+	}
+}
