@@ -24,6 +24,8 @@
 
 A compaction delayed a save by 0.3 to 0.4 s, and a handoff by 0.7 s.
 
+Walks (`where -r`, `move`, `hold`) and the poll of an open file's owner get those sums too. Only `prefetch` asks for the slices.
+
 **What failed.** Decoding the slices in steps of 32 pages, between which other requests ran, halved the delay of a compaction, but left 3.0 s for `where`. With one such load at a time as well, it was 9.9 s for `where`
 and 7.0 s for new clients (one run each). Each reply is still one message of all slices, which the shard encodes in one step and the mount decodes before it reads its next reply. Both attempts were removed.
 The guess that only paged replies could help was wrong. A holder still gets all slices, so concurrent first opens wait for each other.

@@ -40,6 +40,12 @@ func TestLocksAndAttributeChangesOfALargeFileTransferNoSlices(t *testing.T) {
 		if location, err := volume.Locate(ctx, file); err != nil || len(location.Inode.Slices) > 0 || location.BytesBySite[1] != sliceCount {
 			t.Errorf("Locate returned %d slices, the bytes %v and the error %v, expected only %d bytes", len(location.Inode.GetSlices()), location.BytesBySite, err, sliceCount)
 		}
+		if distribution, err := volume.LocateTree(ctx, Subtree{Root: fragment.RootID}); err != nil || distribution.BytesBySite[1] != sliceCount {
+			t.Errorf("LocateTree returned %v and the error %v, expected %d bytes", distribution, err, sliceCount)
+		}
+		if grant, err := volume.inspectFragment(ctx, file); err != nil || len(grant.Inode.Slices) > 0 {
+			t.Errorf("inspectFragment returned %d slices and the error %v, expected neither", len(grant.GetInode().GetSlices()), err)
+		}
 		if grant, err := volume.inspectWithLock(ctx, file, lock); err != nil || len(grant.Inode.Slices) > 0 {
 			t.Errorf("the test of a lock returned %d slices and the error %v, expected neither", len(grant.GetInode().GetSlices()), err)
 		}

@@ -125,11 +125,13 @@ func TestInterruptedWaiterLeavesTheQueue(t *testing.T) {
 		_, err := near.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{holder.GetFile()}, AwaitedLock: awaited})
 		return err
 	}
-	waitContext, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
-	defer cancel()
-	requireErrno(t, holder.SetLock(waitContext, newByteLock(2, 0, exclusive), true), syscall.EINTR)
+	for owner := range uint64(4) {
+		waitContext, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
+		requireErrno(t, holder.SetLock(waitContext, newByteLock(10+owner, 0, exclusive), true), syscall.EINTR)
+		cancel()
+	}
 	requireErrno(t, holder.SetLock(ctx, newUnlock(lockOwner{id: 1}), false), 0)
-	requireErrno(t, pollTurn(3), 0) // A remaining position would outlast this poll.
+	requireErrno(t, pollTurn(3), 0) // Remaining positions would outlast this poll.
 }
 
 func TestBlockedWaiterDoesNotDelayAnUpgrade(t *testing.T) {

@@ -50,7 +50,7 @@ func (walk *walk) processFiles(ctx context.Context, files []uint64) error {
 	}
 	for rootID, nodes := range nodesByRoot {
 		err := walk.startTask(func() error {
-			root, err := walk.volume.inspectFragment(ctx, rootID)
+			root, err := walk.inspectRoot(ctx, rootID)
 			if err != nil {
 				return err
 			}

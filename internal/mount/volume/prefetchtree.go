@@ -56,7 +56,7 @@ func (volume *Volume) PrefetchTree(ctx context.Context, subtree Subtree) error {
 
 // runPrefetch copies the fragments that runWalk visits.
 func (volume *Volume) runPrefetch(ctx context.Context, subtree Subtree, runWalk func(*walk) error) error {
-	run := &treePrefetch{walk: &walk{volume: volume, subtree: subtree}, extents: volume.config.Connection.GetExtentClient().NewWarmSet()}
+	run := &treePrefetch{walk: &walk{volume: volume, subtree: subtree, needsSlices: true}, extents: volume.config.Connection.GetExtentClient().NewWarmSet()}
 	run.visit, run.maxTaskCount = run.warmGrants, maxPrefetchTaskCount
 	run.visitSealed = func(ctx context.Context, node *pb.Grant, _ *pb.Seal) error { return run.warmExtents(ctx, node.Inode) }
 	if err := runWalk(run.walk); err != nil {

@@ -73,6 +73,8 @@ type walk struct {
 	skipUnreachable func(ctx context.Context, id uint64, refusal error) error
 	// maxTaskCount, if not 0, replaces maxWalkConcurrency.
 	maxTaskCount int
+	// needsSlices is false if Grant.OmittedBytesBySite may replace the slices of a large file.
+	needsSlices bool
 
 	group *errgroup.Group
 	// mutex guards progress, visited, listedVersions and the calls of Subtree.Report.
@@ -87,7 +89,7 @@ type walk struct {
 }
 
 func (walk *walk) visitAll(ctx context.Context) error {
-	root, err := walk.volume.inspectFragment(ctx, fragment.GetFragmentID(walk.subtree.Root))
+	root, err := walk.inspectRoot(ctx, fragment.GetFragmentID(walk.subtree.Root))
 	return walk.runTasks(ctx, func(ctx context.Context) error {
 		if err != nil {
 			return walk.handleInspectFailure(ctx, walk.subtree.Root, err)
@@ -97,6 +99,14 @@ func (walk *walk) visitAll(ctx context.Context) error {
 		}
 		return walk.processBatch(ctx, []*pb.Grant{root})
 	})
+}
+
+func (walk *walk) inspectRoot(ctx context.Context, id uint64) (*pb.Grant, error) {
+	reply, err := walk.volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{id}, SumsSlices: !walk.needsSlices})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Grants[0], nil
 }
 
 // runTasks waits for first and for the tasks that it starts.
@@ -227,7 +237,7 @@ func (walk *walk) processFragments(ctx context.Context, ids []uint64) error {
 // processChildren inspects fragments of one shard, with one request per owner.
 func (walk *walk) processChildren(ctx context.Context, remaining []uint64) error {
 	for refusalCount := 0; len(remaining) > 0; {
-		reply, err := walk.volume.inspectBatch(ctx, &pb.Inspect{Fragments: remaining})
+		reply, err := walk.volume.inspectBatch(ctx, &pb.Inspect{Fragments: remaining, SumsSlices: !walk.needsSlices})
 		if err != nil && !errors.Is(err, syscall.ESTALE) {
 			if err := walk.handleInspectFailure(ctx, remaining[0], err); err != nil {
 				return err
@@ -310,7 +320,7 @@ func (volume *Volume) inspectFragment(ctx context.Context, id uint64) (*pb.Grant
 
 // inspectWithLock takes the value of Inspect.tested_lock.
 func (volume *Volume) inspectWithLock(ctx context.Context, id uint64, tested *pb.Lock) (*pb.Grant, error) {
-	reply, err := volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{id}, TestedLock: tested})
+	reply, err := volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{id}, TestedLock: tested, SumsSlices: tested == nil})
 	if err != nil {
 		return nil, err
 	}

@@ -56,9 +56,12 @@ func (inspector *inspector) serveInspect(request *pb.Message) *pb.Reply {
 		}
 		if inode := inspector.view.GetHeader(id); inode != nil {
 			grant := &pb.Grant{Inode: inode, OwnerSite: inspector.config.Site}
-			if id == request.Fragment && scan.isCurrent(inode) && inode.OmittedSliceCount > 0 {
+			switch {
+			case id == request.Fragment && scan.isCurrent(inode) && inode.OmittedSliceCount > 0:
 				grant.OmittedBytesBySite = scan.bytesBySite
-			} else if needsSlices {
+			case id != request.Fragment && request.GetInspect().SumsSlices && inode.OmittedSliceCount > maxUnrequestedSliceCount:
+				continue // The sender asks for it again.
+			case needsSlices:
 				inspector.addReplySlices(inode)
 			}
 			byteCount += inode.SizeVT()

@@ -217,3 +217,12 @@ func TestPagedFileIsReclaimedOnlyWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestEncodedSlicesDecodeToTheSameInode(t *testing.T) {
+	file := newWrittenFile(true)
+	file.applyOperations(makeCommit(file.id, makeStridedChange(&pb.Extent{Sequence: 1, Site: 1}, 0, 0, 1000, 3, 5)))
+	expected, sent := file.GetInode(file.id), file.AddEncodedSlices(file.GetHeader(file.id))
+	if received := decodeRow[pb.Inode](Encode(sent)); len(sent.Slices) > 0 || len(received.Slices) != 1000 || string(Encode(received)) != string(Encode(expected)) {
+		t.Errorf("the sender decoded %d slices and the receiver %d, expected none and the 1000 stored ones", len(sent.Slices), len(received.Slices))
+	}
+}
