@@ -129,9 +129,9 @@ func (volume testVolume) requireContent(file uint64, expected []byte) {
 
 func (volume testVolume) inspectInode(id uint64) *pb.Inode {
 	volume.t.Helper()
-	grant, err := volume.inspectFragment(volume.t.Context(), id)
+	reply, err := volume.inspectFirst(volume.t.Context(), &pb.Inspect{Fragments: []uint64{id}})
 	requireErrno(volume.t, err, 0)
-	return grant.Inode
+	return reply.Grants[0].Inode
 }
 
 func (volume testVolume) holdAtFirstSite(root uint64) {

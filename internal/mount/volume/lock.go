@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
@@ -39,6 +38,8 @@ type lockTable struct {
 	confirmed   confirmedLocks
 	// mandatoryAccesses is held for reading during each mandatoryAccess.
 	mandatoryAccesses sync.RWMutex
+	// interruptedWaiters maps a lockRequestKey to its *lockWaiter for lockRestartTimeout.
+	interruptedWaiters sync.Map
 }
 
 func (file *inodeState) getLockTable() *lockTable {
@@ -63,6 +64,14 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 	if !wait {
 		return handle.tryLock(ctx, lock)
 	}
+	waiter := handle.resumeWaiter(lock)
+	err := handle.waitForLock(ctx, lock, &waiter)
+	waiter.finishCall(err)
+	return err
+}
+
+func (handle *Handle) waitForLock(ctx context.Context, lock *pb.Lock, waiter *lockWaiter) error {
+	table := handle.state.getLockTable()
 	table.mutex.Lock()
 	// The holder of a flock(2) lock does not queue: only a real conflict may cost it that lock.
 	mayQueue := !lock.IsFlock || table.holders[getLockOwner(lock)] == nil
@@ -78,26 +87,14 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 		err = cmp.Or(handle.attemptLock(newUnlock(getLockOwner(lock)), false, false), err)
 	}
 	table.mutex.Unlock()
-	awaited := lock.CloneVT()
-	awaited.Mount = handle.volume.session.GetMountID()
-	for start := clock.Now(); errors.Is(err, syscall.EAGAIN); {
-		poll := &pb.Inspect{Fragments: []uint64{handle.state.id}, AwaitedLock: awaited, WaitedNs: int64(clock.Now().Sub(start))}
-		if _, err = handle.volume.inspectFirst(ctx, poll); err == nil {
+	for errors.Is(err, syscall.EAGAIN) {
+		if err = waiter.waitForTurn(ctx); err == nil {
 			table.mutex.Lock()
 			err = handle.attemptLock(lock, true, false)
 			table.mutex.Unlock()
 		}
 	}
-	if err != nil {
-		go handle.volume.withdrawLockRequest(handle.state.id, awaited.CloneVT())
-	}
 	return err
-}
-
-// withdrawLockRequest removes awaited, which it changes, from the owner's queue. After a failure, its position expires.
-func (volume *Volume) withdrawLockRequest(file uint64, awaited *pb.Lock) {
-	awaited.Type = pb.LockType_LOCK_TYPE_UNLOCK
-	_, _ = volume.inspectBatch(volume.background, &pb.Inspect{Fragments: []uint64{file}, AwaitedLock: awaited})
 }
 
 // tryLock gives EAGAIN only for a lock whose descriptor was open during the call. It waits for the holders without

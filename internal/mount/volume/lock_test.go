@@ -175,3 +175,29 @@ func TestHolderKeepsFlockThatItRequestsAgain(t *testing.T) {
 	}
 	requireErrno(t, errors.Join(holder.Release(t.Context()), <-waiterResult), 0)
 }
+
+// The kernel restarts a blocking request after each signal that its process handles.
+func TestRestartedWaiterKeepsItsPosition(t *testing.T) {
+	const exclusive, signalInterval = pb.LockType_LOCK_TYPE_EXCLUSIVE, 20 * time.Millisecond
+	_, near, far := startTwoSites(t)
+	ctx, holder := t.Context(), near.createFile(fragment.RootID, "lock", nil)
+	requireErrno(t, holder.SetLock(ctx, newByteLock(1, 0, exclusive), false), 0)
+	handles, winners := []*Handle{far.openFile(holder.GetFile(), syscall.O_RDWR), near.openFile(holder.GetFile(), syscall.O_RDWR)}, make(chan int, 2)
+	var group errgroup.Group
+	for index, timeout := range []time.Duration{signalInterval, time.Hour} {
+		group.Go(func() (err error) {
+			for err = syscall.EINTR; errors.Is(err, syscall.EINTR) && ctx.Err() == nil; {
+				callContext, cancel := context.WithTimeout(ctx, timeout)
+				err = handles[index].SetLock(callContext, newByteLock(2, 0, exclusive), true)
+				cancel()
+			}
+			winners <- index
+			return errors.Join(err, handles[index].Release(ctx))
+		})
+		time.Sleep(time.Second)
+	}
+	requireErrno(t, errors.Join(holder.Release(ctx), group.Wait()), 0)
+	if <-winners != 0 {
+		t.Error("the later waiter got the lock first, expected the restarted one")
+	}
+}
