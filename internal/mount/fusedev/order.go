@@ -1,7 +1,6 @@
 package fusedev
 
 import (
-	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -18,42 +17,47 @@ const (
 	retryInterval = 100 * time.Microsecond
 )
 
+// requestKind classifies the requests whose handlers others may wait for.
+type requestKind uint32
+
+const (
+	kindRelease requestKind = iota
+	kindWrite
+	kindPageRead
+)
+
 // orderState tells other goroutines whether a worker may have an unfinished RELEASE, WRITE or READ of pages.
 type orderState struct {
 	// phase is odd from before a read of the device until that has failed, has returned another
 	// request, the handler of the RELEASE or WRITE has returned, or the READ is answered.
 	phase atomic.Uint64
-	// nodeID is that of the request, or 0 while it is unknown. It is set after offset.
+	// nodeID is that of the request, or 0 while it is unknown. It is set after the other fields.
 	nodeID atomic.Uint64
-	// offset is that of a WRITE, releaseOffset, or pageReadBit and the handle of a READ.
-	offset atomic.Uint64
+	kind   atomic.Uint32
+	// value is the handle of a READ of pages, and otherwise the request's unique ID.
+	value atomic.Uint64
 }
-
-// These are above each file offset.
-const (
-	releaseOffset = math.MaxUint64
-	pageReadBit   = 1 << 63
-)
 
 // publishRequest ends the phase of a read that has returned request, unless others may wait for its handler.
 func (state *orderState) publishRequest(request *Request) {
+	kind, value := kindRelease, request.Unique
 	switch request.Opcode {
 	case OpRelease:
-		state.offset.Store(releaseOffset)
 	case OpWrite:
-		input, _ := ParseInput[fuse.WriteIn](request)
-		state.offset.Store(input.Offset)
+		kind = kindWrite
 	case OpRead:
 		input, _ := ParseInput[fuse.ReadIn](request)
 		if input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
 			state.phase.Add(1)
 			return
 		}
-		state.offset.Store(pageReadBit | input.Fh)
+		kind, value = kindPageRead, input.Fh
 	default:
 		state.phase.Add(1)
 		return
 	}
+	state.kind.Store(uint32(kind))
+	state.value.Store(value)
 	state.nodeID.Store(request.NodeId)
 }
 
@@ -84,29 +88,28 @@ func (device *Device) WaitForEmptyQueue() (isEmpty bool) {
 
 // WaitForPageReads returns once each READ of pages of nodeID that has left the kernel's queue, and whose handle isSelected, is answered.
 func (device *Device) WaitForPageReads(nodeID uint64, isSelected func(handle uint64) bool) {
-	device.waitForRequests(nodeID, func(offset uint64) bool {
-		return offset != releaseOffset && offset >= pageReadBit && isSelected(offset&^pageReadBit)
-	})
+	device.waitForRequests(nodeID, kindPageRead, isSelected)
 }
 
 // WaitForReleases returns once each RELEASE of nodeID that has left the kernel's queue is handled.
 func (device *Device) WaitForReleases(nodeID uint64) {
-	device.waitForRequests(nodeID, func(offset uint64) bool { return offset == releaseOffset })
+	device.waitForRequests(nodeID, kindRelease, func(uint64) bool { return true })
 }
 
-// WaitForLowerWrites returns once each WRITE of the same inode is handled that has left the kernel's queue and
-// starts below offset. The kernel queues the parts of one call in the order of their offsets.
-func (request *Request) WaitForLowerWrites(offset uint64) {
-	request.worker.device.waitForRequests(request.NodeId, func(other uint64) bool { return other < offset })
+// WaitForWrites returns once each WRITE of nodeID is handled that has left the kernel's queue and has a unique ID
+// below limit. The parts of one call have increasing IDs.
+func (device *Device) WaitForWrites(nodeID, limit uint64) {
+	device.waitForRequests(nodeID, kindWrite, func(unique uint64) bool { return unique < limit })
 }
 
-func (device *Device) waitForRequests(nodeID uint64, matchesOffset func(uint64) bool) {
+func (device *Device) waitForRequests(nodeID uint64, kind requestKind, matchesValue func(uint64) bool) {
 	device.orderStates.Range(func(key, _ any) bool {
 		state := key.(*orderState)
 		if phase := state.phase.Load(); phase%2 == 1 {
 			waitWhile(func() bool {
 				published := state.nodeID.Load()
-				return (published == 0 || published == nodeID && matchesOffset(state.offset.Load())) && state.phase.Load() == phase
+				isMatch := published == nodeID && requestKind(state.kind.Load()) == kind && matchesValue(state.value.Load())
+				return (published == 0 || isMatch) && state.phase.Load() == phase
 			})
 		}
 		return true

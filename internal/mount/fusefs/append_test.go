@@ -3,9 +3,12 @@ package fusefs
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
+	"runtime"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -36,4 +39,21 @@ func TestFailedAsynchronousAppendLeavesOnlyItsFirstParts(t *testing.T) {
 			t.Errorf("%s left %d bytes, expected the %d bytes before the failed part", name, len(actual), len(expected))
 		}
 	}
+}
+
+func TestWriteAtTheEndOfAFailedOneSucceeds(t *testing.T) {
+	runWithEachCaller(t, func(t *testing.T, mount *testMount) {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		for _, length := range []int{4096, fusedev.MaxTransferSize} {
+			mount.addFile(fmt.Sprint(length), "")
+			file := mount.openFile(fmt.Sprint(length), os.O_WRONLY)
+			if _, err := file.WriteAt(bytes.Repeat([]byte{rejectedByte}, length), 0); !errors.Is(err, syscall.ENOSPC) {
+				t.Fatalf("the write of %d bytes returned %v, expected ENOSPC", length, err)
+			}
+			time.Sleep(time.Second) // Until the mount has had the inode's lock, a further part of that call is possible.
+			_, err := file.WriteAt(make([]byte, length), int64(length))
+			checkError(t, err)
+		}
+	})
 }

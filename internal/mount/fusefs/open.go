@@ -37,7 +37,6 @@ type openFile struct {
 	isSynchronous bool
 	// openRequest is the unique ID of the OPEN or CREATE.
 	openRequest      uint64
-	failedPart       atomic.Pointer[failedPart]
 	lastMarkedAppend atomic.Pointer[markedAppend]
 	lockOptions      lockOptions
 }

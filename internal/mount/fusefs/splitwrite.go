@@ -19,8 +19,12 @@ import (
 // The kernel splits a large write, and no field of a WRITE says that another part follows. It holds the inode's lock until
 // it has sent the last one, so the call has ended once another request has that lock (journal/bug-313-old-pages-during-write.md).
 
-// partTimeout is how long another mount waits for the next part. The call then returns the length of the earlier ones.
-const partTimeout = 2 * time.Second
+const (
+	// partTimeout is how long another mount waits for the next part. The call then returns the length of the earlier ones.
+	partTimeout = 2 * time.Second
+	// lockQueueDelay lets this process queue for the inode's lock before the thread of a failed call can make another one.
+	lockQueueDelay = 50 * time.Millisecond
+)
 
 var errStalledWrite = fmt.Errorf("a write has stalled for %v between two of its parts, and the write lease was released: %w", partTimeout, syscall.EINTR)
 
@@ -29,6 +33,8 @@ type splitWrite struct {
 	fs       *fileSystem
 	file     uint64
 	hasEnded atomic.Bool
+	// lockWait is that of failSplitWrite, or nil.
+	lockWait <-chan struct{}
 
 	mutex sync.Mutex
 	// These describe the latest part. partCount increases at the start and at the end of each.
@@ -36,8 +42,8 @@ type splitWrite struct {
 	thread      uint32
 	partCount   uint64
 	activeCount int
-	// isStalled states that partTimeout has ended the call, and that its lock is still held.
-	isStalled bool
+	// failure is that of each further part of a call that has ended by an error or by partTimeout, and may still hold the lock.
+	failure error
 }
 
 func (call *splitWrite) HasEnded() bool { return call.hasEnded.Load() }
@@ -60,9 +66,51 @@ func (call *splitWrite) WaitForEnd() {
 			}
 		}
 		call.mutex.Lock()
-		isStalled = call.activeCount == 0 && call.partCount == partCount
-		call.isStalled = isStalled
+		if isStalled = call.activeCount == 0 && call.partCount == partCount; isStalled {
+			call.failure = errStalledWrite
+		}
 		call.mutex.Unlock()
+	}
+}
+
+// getFailure returns nil unless the WRITE request may be the next part of a call that has failed. call may be nil.
+func (call *splitWrite) getFailure(request request, input *fuse.WriteIn) error {
+	if call == nil {
+		return nil
+	}
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	return call.getFailureLocked(request, input)
+}
+
+func (call *splitWrite) getFailureLocked(request request, input *fuse.WriteIn) error {
+	if call.handle != input.Fh || call.thread != request.Pid || call.end != input.Offset {
+		return nil
+	}
+	return call.failure
+}
+
+// failSplitWrite gives err to the parts that follow the WRITE request of length bytes, until its call has released the inode's lock.
+func (fs *fileSystem) failSplitWrite(request request, input *fuse.WriteIn, length int, err error) {
+	call := &splitWrite{fs: fs, file: request.id, handle: input.Fh, thread: request.Pid, end: input.Offset + uint64(length), failure: err}
+	call.hasEnded.Store(true)
+	if previous := fs.getSplitWrite(request.id); previous.getFailure(request, input) != nil {
+		call.lockWait = previous.lockWait
+	}
+	fs.endSplitWrite(request.id)
+	if call.lockWait == nil || isClosed(call.lockWait) {
+		call.lockWait = fs.cache.StartLockWait(request.id) // Its request waits for this handler.
+		defer time.Sleep(lockQueueDelay)
+	}
+	fs.splitWrites.Store(request.id, call)
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -85,10 +133,7 @@ func (fs *fileSystem) beginWritePart(ctx context.Context, request request, input
 	call := fs.getSplitWrite(request.id)
 	if call != nil {
 		call.mutex.Lock()
-		if call.isStalled && call.handle == input.Fh && call.thread == request.Pid && call.end == input.Offset {
-			err = errStalledWrite
-		}
-		if call.isStalled || call.HasEnded() {
+		if err = call.getFailureLocked(request, input); call.failure != nil || call.HasEnded() {
 			call.mutex.Unlock()
 			fs.endSplitWrite(request.id)
 			call = nil
@@ -136,21 +181,26 @@ func (fs *fileSystem) endSplitWrite(file uint64) {
 // checkSplitWriteEnd ends the splitWrite that request proves to have returned.
 func (fs *fileSystem) checkSplitWriteEnd(request request) {
 	switch request.Opcode {
-	case fusedev.OpSetattr, fusedev.OpSetxattr, fusedev.OpFsync, fusedev.OpFallocate: // These have the inode's lock.
-		fs.endSplitWrite(request.id)
-	case fusedev.OpFlush, fusedev.OpRelease:
-		if call := fs.getSplitWrite(request.id); call != nil && call.isClosedBy(request) {
-			fs.endSplitWrite(request.id)
+	case fusedev.OpSetattr, fusedev.OpSetxattr, fusedev.OpFsync, fusedev.OpFallocate, fusedev.OpFlush, fusedev.OpRelease:
+		if call := fs.getSplitWrite(request.id); call != nil && call.isEndedBy(request) {
+			call.hasEnded.Store(true)
+			fs.splitWrites.CompareAndDelete(request.id, call)
 		}
 	}
 }
 
-func (call *splitWrite) isClosedBy(request request) bool {
+func (call *splitWrite) isEndedBy(request request) bool {
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
-	if request.Opcode == fusedev.OpFlush {
+	switch {
+	case request.Opcode == fusedev.OpRelease:
+		input, _ := fusedev.ParseInput[fuse.ReleaseIn](request.Request)
+		return input.Fh == call.handle
+	case call.failure != nil: // The parts of an asynchronous call can be waiting for their handlers.
+		return false
+	case request.Opcode == fusedev.OpFlush:
 		return request.Pid != 0 && request.Pid == call.thread
+	default: // These have the inode's lock.
+		return true
 	}
-	input, _ := fusedev.ParseInput[fuse.ReleaseIn](request.Request)
-	return input.Fh == call.handle
 }

@@ -77,7 +77,7 @@ func (fs *fileSystem) setXattr(request request) error {
 func (fs *fileSystem) removeXattr(request request) error {
 	_, name, _ := parseName[fuse.InHeader](request)
 	if name.Name == lockXattrName { // An asynchronous write can have released the lock before its request is served.
-		request.WaitForLowerWrites(math.MaxInt64)
+		fs.device.WaitForWrites(request.NodeId, math.MaxUint64)
 	}
 	fs.endSplitWrite(request.id)
 	return fs.changeXattr(request, &pb.SetXattr{Name: []byte(name.Name), Remove: true})

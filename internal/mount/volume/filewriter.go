@@ -175,7 +175,7 @@ func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, isLe
 		if writer.peekLeasedInode() != nil {
 			RunWriteHook(ctx) // The lease can end while it waits.
 			if base := writer.peekLeasedInode(); base != nil {
-				return writer.applyChange(handle, base, change)
+				return writer.applyChange(ctx, handle, base, change)
 			}
 		}
 		unleased, err := writer.revalidateLease(ctx)
@@ -186,7 +186,7 @@ func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, isLe
 			// The read lease is withheld for another mount's mutation, which may be waiting for the
 			// write lease. The change needs none if it is committed before it is acknowledged.
 			RunWriteHook(ctx)
-			return cmp.Or(writer.applyChange(handle, unleased, change), writer.commitBuffer(writer.getReleaseMode()))
+			return cmp.Or(writer.applyChange(ctx, handle, unleased, change), writer.commitBuffer(writer.getReleaseMode()))
 		}
 	}
 }
@@ -201,14 +201,16 @@ func (writer *fileWriter) peekLeasedInode() *pb.Inode {
 	return nil
 }
 
-func (writer *fileWriter) applyChange(handle *Handle, base *pb.Inode, change func(base *pb.Inode) error) error {
+func (writer *fileWriter) applyChange(ctx context.Context, handle *Handle, base *pb.Inode, change func(base *pb.Inode) error) error {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
-	err := change(base)
-	if err == nil && writer.buffer.IsDirty() {
+	if err := change(base); err != nil {
+		return err
+	}
+	if writer.finishWritePart(ctx); writer.buffer.IsDirty() {
 		writer.unsavedHandles[handle] = struct{}{}
 	}
-	return err
+	return nil
 }
 
 // prepareChange waits for space in the buffer and acquires the lease.

@@ -3,7 +3,7 @@ package volume
 import "context"
 
 // SplitWrite is a call whose bytes arrive in several writes. The write lease is kept until it has ended, so no other mount
-// reads or writes between them. A write without it that has a WriteHook ends it too.
+// reads or writes between them. A write without it that has a WriteHook ends it too, once that has taken effect.
 type SplitWrite interface {
 	// HasEnded reports whether no further write belongs to the call.
 	HasEnded() bool
@@ -60,6 +60,16 @@ func (writer *fileWriter) beginWritePart(ctx context.Context) (mayContinue bool,
 		writer.split.dueFence = 0
 		err = writer.commitOrDiscard(commitAndRelease)
 	}
-	writer.split.call, mayContinue = ctx.Value(splitWriteKey{}).(SplitWrite)
+	call, mayContinue := ctx.Value(splitWriteKey{}).(SplitWrite)
+	if mayContinue {
+		writer.split.call = call
+	}
 	return mayContinue, err
+}
+
+// finishWritePart follows each change of the buffer. A failed one is no end: a WriteAtEnd can be repeated as an Append. The caller holds operation.
+func (writer *fileWriter) finishWritePart(ctx context.Context) {
+	if getWriteHook(ctx) != nil && ctx.Value(splitWriteKey{}) == nil {
+		writer.split.call = nil
+	}
 }
