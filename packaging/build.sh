@@ -24,7 +24,7 @@ install -D -m 644 -t "$root/usr/lib/systemd/system" packaging/systemd/*
 install -D -m 644 packaging/roamfs.sysusers.conf "$root/usr/lib/sysusers.d/roamfs.conf"
 install -D -m 644 packaging/roamfs.modules.conf "$root/usr/lib/modules-load.d/roamfs.conf"
 install -D -t "$root/usr/share/roamfs/samba" packaging/samba/install.sh
-install -m 644 -t "$root/usr/share/roamfs/samba" packaging/samba/vfs_roamfs.c
+install -m 644 -t "$root/usr/share/roamfs/samba" packaging/samba/*.[ch]
 cp -r README.md docs packaging/roamfs.sysctl.conf "$root/usr/share/doc/roamfs"
 GOARCH=$(go env GOHOSTARCH) go run ./cmd/roamfs completion bash >"$root/usr/share/bash-completion/completions/roamfs"
 GOARCH=$(go env GOHOSTARCH) go run ./cmd/roamfs completion zsh >"$root/usr/share/zsh/vendor-completions/_roamfs"

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Builds vfs_roamfs.c with the headers of the installed Samba, and installs the module. It needs root and Debian 12.
+# Builds the module in this directory with the headers of the installed Samba, and installs it. It needs root and Debian 12.
 # Samba packages no such headers, so this downloads its source package.
 set -euo pipefail
-module_source=$(realpath "$(dirname "$0")/vfs_roamfs.c")
+source_directory=$(realpath "$(dirname "$0")")
 version=$(dpkg-query --show --showformat '${source:Version}' samba)
 if [[ $version != 2:4.17.* ]]; then
   echo "$0: the module needs Samba 4.17, but the installed version is '$version'" >&2
@@ -38,5 +38,5 @@ include_options=()
 for directory in . include lib lib/replace lib/{talloc,tdb/include,tevent} source3 source3/include source3/lib; do
   include_options+=(-isystem "$directory" -isystem "bin/default/$directory")
 done
-gcc -O2 -Wall -Werror -shared -fPIC -D_SAMBA_BUILD_=4 -DHAVE_CONFIG_H -D_GNU_SOURCE -D__STDC_WANT_LIB_EXT1__=1 "${include_options[@]}" "$module_source" -o roamfs.so
+gcc -O2 -Wall -Werror -shared -fPIC -D_SAMBA_BUILD_=4 -DHAVE_CONFIG_H -D_GNU_SOURCE -D__STDC_WANT_LIB_EXT1__=1 "${include_options[@]}" "$source_directory"/*.c -o roamfs.so
 install -D -m 644 -v roamfs.so "$(/usr/sbin/smbd --build-options | sed -n 's/^ *MODULESDIR: //p')/vfs/roamfs.so"

@@ -6,180 +6,100 @@
  *
  * SPDX-License-Identifier: GPL-3.0-or-later
  */
-#include "includes.h"
-#include "smbd/smbd.h"
-#include "system/filesys.h"
-#include "lib/global_contexts.h"
+#include "vfs_roamfs.h"
 
-#include <sys/ioctl.h>
+bool is_parent_missing;
 
-/* ioctl.go and lockoptions.go in internal/mount/fusefs have the same numbers. */
-#define ROAMFS_SET_LOCK_OPTIONS _IO('R', 0xf1)
-#define ROAMFS_REQUIRE_CHILD _IO('R', 0xf2)
-#define LOCK_OPTION_MANDATORY 1UL
-#define LOCK_OPTION_EXCLUSIVE 2UL
+struct handle_state *get_handle_state(vfs_handle_struct *handle, files_struct *fsp)
+{
+	struct handle_state *state = VFS_FETCH_FSP_EXTENSION(handle, fsp);
 
-/* The number of entries that are tested before a listing starts. More would delay its first response. */
-#define MAX_TESTED_ENTRY_COUNT 1024
-
-/* is_listing is true from the first directory read of an SMB request until smbd has finished that request. */
-static bool is_listing;
-/* is_locking_exclusively is true while smbd takes an exclusive lock. */
-static bool is_locking_exclusively;
+	if (state == NULL) {
+		state = VFS_ADD_FSP_EXTENSION(handle, fsp, struct handle_state, NULL);
+		SMB_ASSERT(state != NULL);
+	}
+	return state;
+}
 
 /* is_refusal reports whether error leaves it unknown if a name exists. */
-static bool is_refusal(int error)
+bool is_refusal(int error)
 {
 	return error == EHOSTUNREACH || error == EIO || error == ENOTCONN || error == ECONNABORTED || error == ETIMEDOUT;
-}
-
-static void end_listing(struct tevent_context *events, struct tevent_immediate *event, void *unused)
-{
-	is_listing = false;
-	TALLOC_FREE(event);
-}
-
-static void begin_listing(void)
-{
-	struct tevent_immediate *event;
-
-	if (is_listing) {
-		return;
-	}
-	event = tevent_create_immediate(NULL);
-	SMB_ASSERT(event != NULL);
-	tevent_schedule_immediate(event, global_event_context(), end_listing, NULL);
-	is_listing = true;
-}
-
-/* check_listing ends the connection after a refusal within a listing. smbd would omit entries and report success. */
-static void check_listing(bool has_failed)
-{
-	if (has_failed && is_listing && is_refusal(errno)) {
-		DBG_ERR("closing the connection, because a listing would be incomplete: %s\n", strerror(errno));
-		exit_server_cleanly("roamfs refused a part of a listing");
-	}
 }
 
 /* check_parent_lookup turns a refusal into EACCES. smbd reports each other error of a parent as "path not found". */
 static void check_parent_lookup(bool has_failed, int flags, const char *name)
 {
-	if (has_failed && is_refusal(errno) && (flags & O_PATH) && ((flags & O_DIRECTORY) || ISDOT(name))) {
+	bool is_parent = (flags & O_PATH) && ((flags & O_DIRECTORY) || ISDOT(name));
+
+	if (has_failed && errno == ENOENT) {
+		is_parent_missing = is_parent;
+	} else if (has_failed && is_refusal(errno) && is_parent) {
 		errno = EACCES;
 	}
 }
 
-/* test_entry returns the refusal of the entry name of directory, or 0. */
-static int test_entry(int directory, const char *name)
+/* check_handle_identity fails with ENOENT unless attributes are those of the file of fsp. It sets errno. */
+static bool check_handle_identity(const files_struct *fsp, const SMB_STRUCT_STAT *attributes)
 {
-	struct stat attributes;
+	struct file_id id = vfs_file_id_from_sbuf(fsp->conn, attributes);
 
-	return fstatat(directory, name, &attributes, 0) != 0 && is_refusal(errno) ? errno : 0;
+	if (!file_id_equal(&id, &fsp->file_id)) {
+		errno = ENOENT;
+		return false;
+	}
+	return true;
 }
 
-/* test_listing returns the first error among the first entries of directory that match mask, or 0. */
-static int test_listing(DIR *directory, const char *mask, bool is_case_sensitive)
+/* close_descriptor keeps errno. */
+static void close_descriptor(int descriptor)
 {
-	int error = 0;
+	int error = errno;
 
-	if (!ms_has_wild(mask)) {
-		return test_entry(dirfd(directory), mask);
-	}
-	for (int count = 0; error == 0 && count < MAX_TESTED_ENTRY_COUNT; count++) {
-		struct dirent *entry;
-
-		errno = 0;
-		if ((entry = readdir(directory)) == NULL) {
-			error = errno;
-			break;
-		}
-		if (!ISDOTDOT(entry->d_name) && mask_match(entry->d_name, mask, is_case_sensitive)) {
-			error = test_entry(dirfd(directory), entry->d_name);
-		}
-	}
-	rewinddir(directory);
-	return error;
+	close(descriptor);
+	errno = error;
 }
 
-/* roamfs_fdopendir is the last call of a listing whose error reaches the client. Only a client's listing has a mask. */
-static DIR *roamfs_fdopendir(vfs_handle_struct *handle, files_struct *fsp, const char *mask, uint32_t attributes)
-{
-	if (mask != NULL) {
-		int descriptor = dup(fsp_get_io_fd(fsp)), error;
-		DIR *tested;
-
-		if (descriptor < 0) {
-			return NULL;
-		}
-		if ((tested = fdopendir(descriptor)) == NULL) {
-			close(descriptor);
-			return NULL;
-		}
-		error = test_listing(tested, mask, handle->conn->case_sensitive);
-		closedir(tested);
-		if (error != 0) {
-			int *listing_error = VFS_ADD_FSP_EXTENSION(handle, fsp, int, NULL);
-
-			SMB_ASSERT(listing_error != NULL);
-			errno = *listing_error = error;
-			return NULL;
-		}
-		begin_listing();
-	}
-	return SMB_VFS_NEXT_FDOPENDIR(handle, fsp, mask, attributes);
-}
-
-/* roamfs_close repeats the error of a listing. Samba's own client library takes that for the end, and reports only this one. */
+/* roamfs_close reports the error of an earlier call that smbd or its client library has discarded. */
 static int roamfs_close(vfs_handle_struct *handle, files_struct *fsp)
 {
-	const int *listing_error = VFS_FETCH_FSP_EXTENSION(handle, fsp);
+	struct handle_state *state = VFS_FETCH_FSP_EXTENSION(handle, fsp);
 	int result = SMB_VFS_NEXT_CLOSE(handle, fsp);
 
-	if (listing_error == NULL) {
+	if (state == NULL || state->close_error == 0) {
 		return result;
 	}
-	errno = *listing_error;
+	errno = state->close_error;
+	state->close_error = 0;
 	return -1;
-}
-
-static struct dirent *roamfs_readdir(vfs_handle_struct *handle, files_struct *dirfsp, DIR *directory, SMB_STRUCT_STAT *attributes)
-{
-	struct dirent *entry;
-
-	/* A search for a name in another case asks for no attributes, and its request goes on to other calls. */
-	if (attributes != NULL) {
-		begin_listing();
-	}
-	errno = 0;
-	entry = SMB_VFS_NEXT_READDIR(handle, dirfsp, directory, attributes);
-	if (entry == NULL && is_refusal(errno)) {
-		begin_listing();
-		check_listing(true);
-	}
-	return entry;
-}
-
-static void roamfs_rewinddir(vfs_handle_struct *handle, DIR *directory)
-{
-	begin_listing();
-	SMB_VFS_NEXT_REWINDDIR(handle, directory);
 }
 
 static int roamfs_openat(vfs_handle_struct *handle, const files_struct *dirfsp, const struct smb_filename *name, files_struct *fsp,
 			 const struct vfs_open_how *how)
 {
-	int descriptor = SMB_VFS_NEXT_OPENAT(handle, dirfsp, name, fsp, how);
+	int descriptor = fsp->fsp_flags.is_pathref ? take_entry_descriptor(dirfsp, name->base_name) : -1;
 	int flags = how->flags | (fsp->fsp_flags.is_pathref ? O_PATH : 0);
-	struct stat attributes;
+	SMB_STRUCT_STAT attributes;
 
-	check_listing(descriptor < 0);
+	if (descriptor >= 0) {
+		fsp->fsp_flags.have_proc_fds = fsp->conn->have_proc_fds;
+		return descriptor;
+	}
+	descriptor = SMB_VFS_NEXT_OPENAT(handle, dirfsp, name, fsp, how);
+	check_listing(descriptor < 0, name->base_name);
 	check_parent_lookup(descriptor < 0, flags, name->base_name);
+	/* To restart a listing, smbd opens the directory of a client's handle again by its path, which may name another by now. */
+	if (descriptor >= 0 && fsp->fsp_flags.is_fsa &&
+	    (sys_fstat(descriptor, &attributes, false) != 0 || !check_handle_identity(fsp, &attributes))) {
+		close_descriptor(descriptor);
+		return -1;
+	}
 	if (descriptor < 0 || (flags & (O_PATH | O_DIRECTORY))) {
 		return descriptor;
 	}
 	/* smbd's own lock query reserves nothing, and it takes a refused one for "unlocked". */
 	if (ioctl(descriptor, ROAMFS_SET_LOCK_OPTIONS, LOCK_OPTION_MANDATORY) != 0 &&
-	    (fstat(descriptor, &attributes) != 0 || S_ISREG(attributes.st_mode))) {
+	    (sys_fstat(descriptor, &attributes, false) != 0 || S_ISREG(attributes.st_ex_mode))) {
 		DBG_ERR("%s is not on a roamfs mount that has mandatory locks\n", fsp_str_dbg(fsp));
 		close(descriptor);
 		errno = ENOTSUP;
@@ -189,7 +109,7 @@ static int roamfs_openat(vfs_handle_struct *handle, const files_struct *dirfsp, 
 }
 
 /* keep_valid hides that a file has lost its last name since its lookup. smbd takes a link count of 0 for a missing file. */
-static void keep_valid(SMB_STRUCT_STAT *attributes)
+void keep_valid(SMB_STRUCT_STAT *attributes)
 {
 	attributes->st_ex_nlink = MAX(attributes->st_ex_nlink, 1);
 }
@@ -198,7 +118,12 @@ static int roamfs_stat(vfs_handle_struct *handle, struct smb_filename *name)
 {
 	int result = SMB_VFS_NEXT_STAT(handle, name);
 
-	check_listing(result != 0);
+	check_listing(result != 0, name->base_name);
+	/* After a failed restart of its listing, a client's handle has only its path. */
+	if (result == 0 && name->fsp != NULL && name->fsp->fsp_flags.is_fsa && name->fsp->fsp_name == name &&
+	    !check_handle_identity(name->fsp, &name->st)) {
+		result = -1;
+	}
 	if (result == 0) {
 		keep_valid(&name->st);
 	} else {
@@ -218,6 +143,24 @@ static void update_write_time(files_struct *fsp, struct timespec write_time)
 	}
 }
 
+/* defer_close_error has the close of fsp report errno, which it keeps. smbd skips a deletion after a failed fstat, and reports success. */
+static void defer_close_error(vfs_handle_struct *handle, files_struct *fsp)
+{
+	int error = errno;
+
+	if (error == ENOENT || error == ESTALE) { /* The file has been deleted. */
+		return;
+	}
+	get_handle_state(handle, fsp)->close_error = error;
+	if (fsp->dptr != NULL) { /* smbd would close the descriptor with the listing, and not call roamfs_close. */
+		int descriptor = dup(fsp_get_pathref_fd(fsp));
+
+		dptr_CloseDir(fsp);
+		fsp_set_fd(fsp, descriptor);
+	}
+	errno = error;
+}
+
 static int roamfs_fstat(vfs_handle_struct *handle, files_struct *fsp, SMB_STRUCT_STAT *attributes)
 {
 	int result = SMB_VFS_NEXT_FSTAT(handle, fsp, attributes);
@@ -229,7 +172,15 @@ static int roamfs_fstat(vfs_handle_struct *handle, files_struct *fsp, SMB_STRUCT
 		}
 		return 0;
 	}
-	check_listing(true);
+	if (fsp->fsp_flags.closing) {
+		defer_close_error(handle, fsp);
+		if (fsp->fsp_flags.fstat_before_close) { /* After a failure, smbd would leave the descriptor open, and panic. */
+			keep_valid(attributes);
+			return 0;
+		}
+		return result;
+	}
+	check_listing(true, fsp->fsp_name->base_name);
 	check_parent_lookup(true, fcntl(fsp_get_pathref_fd(fsp), F_GETFL), fsp->fsp_name->base_name);
 	return result;
 }
@@ -238,7 +189,7 @@ static int roamfs_chdir(vfs_handle_struct *handle, const struct smb_filename *na
 {
 	int result = SMB_VFS_NEXT_CHDIR(handle, name);
 
-	check_listing(result != 0);
+	check_listing(result != 0, name->base_name);
 	return result;
 }
 
@@ -246,7 +197,7 @@ static int roamfs_readlinkat(vfs_handle_struct *handle, const files_struct *dirf
 {
 	int result = SMB_VFS_NEXT_READLINKAT(handle, dirfsp, name, target, size);
 
-	check_listing(result < 0);
+	check_listing(result < 0, name->base_name);
 	return result;
 }
 
@@ -254,7 +205,7 @@ static struct smb_filename *roamfs_realpath(vfs_handle_struct *handle, TALLOC_CT
 {
 	struct smb_filename *result = SMB_VFS_NEXT_REALPATH(handle, context, name);
 
-	check_listing(result == NULL);
+	check_listing(result == NULL, name->base_name);
 	return result;
 }
 
@@ -262,7 +213,7 @@ static ssize_t roamfs_fgetxattr(vfs_handle_struct *handle, files_struct *fsp, co
 {
 	ssize_t result = SMB_VFS_NEXT_FGETXATTR(handle, fsp, name, value, size);
 
-	check_listing(result < 0);
+	check_listing(result < 0, fsp->fsp_name->base_name);
 	return result;
 }
 
@@ -325,6 +276,54 @@ static int roamfs_unlinkat(vfs_handle_struct *handle, files_struct *directory, c
 	return result;
 }
 
+/* get_descriptor_path sets path to a name of the file of fsp that no rename changes. If fsp has no descriptor, it sets errno. */
+static bool get_descriptor_path(const files_struct *fsp, char path[PATH_MAX])
+{
+	if (fsp == NULL || fsp_get_pathref_fd(fsp) < 0 || sys_proc_fd_path(fsp_get_pathref_fd(fsp), path, PATH_MAX) == NULL) {
+		errno = ENOENT;
+		return false;
+	}
+	return true;
+}
+
+/* roamfs_linkat links the file that smbd has open, whichever file has the name source by now. */
+static int roamfs_linkat(vfs_handle_struct *handle, files_struct *source_directory, const struct smb_filename *source,
+			 files_struct *target_directory, const struct smb_filename *target, int flags)
+{
+	char path[PATH_MAX];
+
+	if (!get_descriptor_path(source->fsp, path)) {
+		return -1;
+	}
+	return linkat(AT_FDCWD, path, fsp_get_pathref_fd(target_directory), target->base_name, AT_SYMLINK_FOLLOW);
+}
+
+/* roamfs_ftruncate reports each failure. smbd would write a zero at length - 1 instead, where another site can have written by then. */
+static int roamfs_ftruncate(vfs_handle_struct *handle, files_struct *fsp, off_t length)
+{
+	if (ftruncate(fsp_get_io_fd(fsp), length) != 0) {
+		return -1;
+	}
+	vfs_stat_fsp(fsp); /* This only refreshes smbd's copy of the attributes. */
+	return 0;
+}
+
+/* roamfs_fntimes sets only the given times. smbd would also write back its copy of the other, and so undo another site's change. */
+static int roamfs_fntimes(vfs_handle_struct *handle, files_struct *fsp, struct smb_file_time *times)
+{
+	const struct timespec omitted = {.tv_nsec = UTIME_OMIT};
+	const struct timespec values[] = {is_omit_timespec(&times->atime) ? omitted : times->atime,
+					  is_omit_timespec(&times->mtime) ? omitted : times->mtime};
+	char path[PATH_MAX];
+	NTSTATUS status;
+
+	if (!is_omit_timespec(&times->create_time) && !NT_STATUS_IS_OK(status = set_create_timespec_ea(fsp, times->create_time))) {
+		errno = map_errno_from_nt_status(status);
+		return -1;
+	}
+	return get_descriptor_path(fsp, path) ? utimensat(AT_FDCWD, path, values, 0) : -1;
+}
+
 /* roamfs_create_file reports the file's own write time. smbd keeps the one from its clients' first open or last write. */
 static NTSTATUS roamfs_create_file(vfs_handle_struct *handle, struct smb_request *request, files_struct *directory, struct smb_filename *name,
 				   uint32_t access, uint32_t sharing, uint32_t disposition, uint32_t options, uint32_t attributes, uint32_t oplock,
@@ -341,49 +340,12 @@ static NTSTATUS roamfs_create_file(vfs_handle_struct *handle, struct smb_request
 	return status;
 }
 
-static NTSTATUS roamfs_lock_range(vfs_handle_struct *handle, struct byte_range_lock *locks, struct lock_struct *lock)
-{
-	NTSTATUS status;
-
-	/* smbd would grant this lock without an fcntl lock, and so for its own clients only. */
-	if (lock->start >= INT64_MAX) {
-		return NT_STATUS_INVALID_LOCK_RANGE;
-	}
-	is_locking_exclusively = lock->lock_type == WRITE_LOCK;
-	status = SMB_VFS_NEXT_BRL_LOCK_WINDOWS(handle, locks, lock);
-	is_locking_exclusively = false;
-	return status;
-}
-
-static bool roamfs_lock(vfs_handle_struct *handle, files_struct *fsp, int command, off_t offset, off_t length, int type)
-{
-	/* smbd asks for F_RDLCK instead of F_WRLCK on a read-only descriptor. */
-	bool needs_upgrade = is_locking_exclusively && type == F_RDLCK;
-	int descriptor = fsp_get_io_fd(fsp), error;
-	bool is_done = true;
-
-	if (needs_upgrade) {
-		become_root();
-		is_done = ioctl(descriptor, ROAMFS_SET_LOCK_OPTIONS, LOCK_OPTION_MANDATORY | LOCK_OPTION_EXCLUSIVE) == 0;
-		error = errno;
-		unbecome_root();
-	}
-	if (is_done) {
-		is_done = SMB_VFS_NEXT_LOCK(handle, fsp, command, offset, length, type);
-		error = errno;
-	}
-	if (needs_upgrade) {
-		ioctl(descriptor, ROAMFS_SET_LOCK_OPTIONS, LOCK_OPTION_MANDATORY); /* It fails only with the mount. */
-	}
-	errno = error == ENOLCK ? ENOBUFS : error; /* After ENOLCK, smbd grants a lock at an offset from 2^31 on. */
-	return is_done;
-}
-
 static struct vfs_fn_pointers roamfs_functions = {
 	.fdopendir_fn = roamfs_fdopendir,
 	.close_fn = roamfs_close,
 	.readdir_fn = roamfs_readdir,
 	.rewind_dir_fn = roamfs_rewinddir,
+	.closedir_fn = roamfs_closedir,
 	.openat_fn = roamfs_openat,
 	.stat_fn = roamfs_stat,
 	.fstat_fn = roamfs_fstat,
@@ -393,8 +355,14 @@ static struct vfs_fn_pointers roamfs_functions = {
 	.fgetxattr_fn = roamfs_fgetxattr,
 	.renameat_fn = roamfs_renameat,
 	.unlinkat_fn = roamfs_unlinkat,
+	.linkat_fn = roamfs_linkat,
+	.fntimes_fn = roamfs_fntimes,
+	.ftruncate_fn = roamfs_ftruncate,
+	.offload_write_send_fn = roamfs_offload_write_send,
+	.offload_write_recv_fn = roamfs_offload_write_recv,
 	.create_file_fn = roamfs_create_file,
 	.brl_lock_windows_fn = roamfs_lock_range,
+	.brl_unlock_windows_fn = roamfs_unlock_range,
 	.lock_fn = roamfs_lock,
 };
 

@@ -8,7 +8,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 )
 
-// These commands give an SMB server what POSIX lacks. packaging/samba/vfs_roamfs.c has the same numbers.
+// These commands give an SMB server what POSIX lacks. packaging/samba/vfs_roamfs.h has the same numbers.
 const (
 	ioctlSetLockOptions = 0x52f1 // _IO('R', 0xf1)
 	ioctlRequireChild   = 0x52f2 // _IO('R', 0xf2)

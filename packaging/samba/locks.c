@@ -1,0 +1,147 @@
+/*
+ * Byte-range locks. smbd omits the fcntl calls for bytes that any handle of its process has locked, although each
+ * descriptor is an owner of its own. So the module discards those calls, and repeats them with the locks of one handle.
+ *
+ * SPDX-License-Identifier: GPL-3.0-or-later
+ */
+#include "vfs_roamfs.h"
+
+/* is_locking_exclusively is true while smbd takes an exclusive lock. */
+static bool is_locking_exclusively;
+/* is_updating_table is true while smbd changes its own table of locks. */
+static bool is_updating_table;
+/* pending_lock is the lock that smbd is adding to its table, until the module has tried its fcntl locks. It is NULL otherwise. */
+static const struct lock_struct *pending_lock;
+
+/* copy_clamped_locks returns the locks of state with ends of at most INT64_MAX. An end of 2^64 would overflow in smbd. */
+static struct lock_struct *copy_clamped_locks(const struct handle_state *state)
+{
+	size_t count = talloc_array_length(state->locks);
+	struct lock_struct *locks = talloc_array(talloc_tos(), struct lock_struct, count);
+
+	SMB_ASSERT(locks != NULL);
+	for (size_t index = 0; index < count; index++) {
+		locks[index] = state->locks[index];
+		locks[index].size = MIN(locks[index].size, INT64_MAX - locks[index].start);
+	}
+	return locks;
+}
+
+/* acquire_pending_lock takes the fcntl locks for pending_lock, and adds it to state. It returns an errno, or 0. */
+static int acquire_pending_lock(files_struct *fsp, struct handle_state *state)
+{
+	const struct lock_struct *lock = pending_lock;
+	struct lock_struct *other_locks = copy_clamped_locks(state);
+	size_t count = talloc_array_length(other_locks);
+	int error = 0;
+	bool is_acquired;
+
+	pending_lock = NULL;
+	is_locking_exclusively = lock->lock_type == WRITE_LOCK;
+	is_acquired = set_posix_lock_windows_flavour(fsp, lock->start, lock->size, lock->lock_type, &lock->context, other_locks, count, &error);
+	is_locking_exclusively = false;
+	TALLOC_FREE(other_locks);
+	if (!is_acquired) {
+		return error != 0 ? error : EIO;
+	}
+	state->locks = talloc_realloc(fsp, state->locks, struct lock_struct, count + 1);
+	SMB_ASSERT(state->locks != NULL);
+	state->locks[count] = *lock;
+	return 0;
+}
+
+/* release_handle_lock removes the oldest lock of state with the range of lock, as smbd does, and releases its fcntl locks. */
+static void release_handle_lock(files_struct *fsp, struct handle_state *state, const struct lock_struct *lock)
+{
+	size_t count = talloc_array_length(state->locks);
+
+	for (size_t index = 0; index < count; index++) {
+		struct lock_struct held = state->locks[index], *other_locks;
+
+		if (held.start != lock->start || held.size != lock->size) {
+			continue;
+		}
+		ARRAY_DEL_ELEMENT(state->locks, index, count);
+		state->locks = talloc_realloc(fsp, state->locks, struct lock_struct, count - 1);
+		other_locks = copy_clamped_locks(state);
+		release_posix_lock_windows_flavour(fsp, held.start, held.size, held.lock_type, &held.context, other_locks, count - 1);
+		TALLOC_FREE(other_locks);
+		return;
+	}
+}
+
+static bool remove_table_entry(vfs_handle_struct *handle, struct byte_range_lock *locks, struct lock_struct lock)
+{
+	bool is_removed;
+
+	lock.lock_type = UNLOCK_LOCK;
+	is_updating_table = true;
+	is_removed = SMB_VFS_NEXT_BRL_UNLOCK_WINDOWS(handle, locks, &lock);
+	is_updating_table = false;
+	return is_removed;
+}
+
+NTSTATUS roamfs_lock_range(vfs_handle_struct *handle, struct byte_range_lock *locks, struct lock_struct *lock)
+{
+	files_struct *fsp = brl_fsp(locks);
+	NTSTATUS status;
+	int error;
+
+	/* smbd would grant this lock without an fcntl lock, and so for its own clients only. */
+	if (lock->start >= INT64_MAX) {
+		return NT_STATUS_INVALID_LOCK_RANGE;
+	}
+	pending_lock = lock;
+	is_updating_table = true;
+	status = SMB_VFS_NEXT_BRL_LOCK_WINDOWS(handle, locks, lock);
+	is_updating_table = false;
+	if (pending_lock == NULL || !NT_STATUS_IS_OK(status) || !lp_posix_locking(fsp->conn->params) ||
+	    (error = acquire_pending_lock(fsp, get_handle_state(handle, fsp))) == 0) {
+		pending_lock = NULL;
+		return status;
+	}
+	/* smbd has made no call, so its table has other entries. It would panic if this emptied a table that it had not stored yet. */
+	remove_table_entry(handle, locks, *lock);
+	lock->context.smblctx = UINT64_MAX; /* This value has smbd poll for a blocking lock, because the holder is no client of its own. */
+	return error == EACCES || error == EAGAIN ? NT_STATUS_LOCK_NOT_GRANTED : map_nt_error_from_unix(error);
+}
+
+bool roamfs_unlock_range(vfs_handle_struct *handle, struct byte_range_lock *locks, const struct lock_struct *lock)
+{
+	if (!remove_table_entry(handle, locks, *lock)) {
+		return false;
+	}
+	release_handle_lock(brl_fsp(locks), get_handle_state(handle, brl_fsp(locks)), lock);
+	return true;
+}
+
+bool roamfs_lock(vfs_handle_struct *handle, files_struct *fsp, int command, off_t offset, off_t length, int type)
+{
+	/* smbd asks for F_RDLCK instead of F_WRLCK on a read-only descriptor. */
+	bool needs_upgrade = is_locking_exclusively && type == F_RDLCK;
+	int descriptor = fsp_get_io_fd(fsp), error;
+	bool is_done = true;
+
+	if (is_updating_table) { /* smbd's first call shows that its table has no conflict. */
+		is_updating_table = false;
+		errno = pending_lock == NULL ? 0 : acquire_pending_lock(fsp, get_handle_state(handle, fsp));
+		is_updating_table = true;
+		return errno == 0;
+	}
+	if (needs_upgrade) {
+		become_root();
+		is_done = ioctl(descriptor, ROAMFS_SET_LOCK_OPTIONS, LOCK_OPTION_MANDATORY | LOCK_OPTION_EXCLUSIVE) == 0;
+		error = errno;
+		unbecome_root();
+	}
+	if (is_done) {
+		is_done = SMB_VFS_NEXT_LOCK(handle, fsp, command, offset, length, type);
+		error = errno;
+	}
+	if (needs_upgrade) {
+		ioctl(descriptor, ROAMFS_SET_LOCK_OPTIONS, LOCK_OPTION_MANDATORY); /* It fails only with the mount. */
+	}
+	/* After these errors, smbd grants a lock at an offset from 2^31 on. */
+	errno = error == ENOLCK || error == EINVAL || error == EFBIG ? ENOBUFS : error;
+	return is_done;
+}
