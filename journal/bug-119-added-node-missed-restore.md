@@ -8,7 +8,7 @@ both histories. It confirmed the abandoned disk, and took the map with the highe
 
 **Fix.**
 
-- While a conflicting peer does not know a node, only a disk that the node has known before confirms it.
+- While a peer conflicts with a node, only a disk that the node has known before confirms it.
 - A node takes a site map only from a peer that serves or leads the site map group. That also holds once all restored disks have been replaced, when no peer conflicts any more.
 
 Rejected: rebuilding the added node. It sees the same if the first nodes were reverted with their witness files, and its disk is then the current one. A list of ancestors

@@ -73,3 +73,16 @@ func TestOwnerRestoresReadOnlyDirectories(t *testing.T) {
 		t.Errorf("the restored directory has %v and error %v, and its parent has %q; expected mode 0555 and two names", info, err, names)
 	}
 }
+
+func TestRestoreResolvesTheParentOfASymbolicLink(t *testing.T) {
+	cluster := harness.StartCluster(t, buildTopology(1, 1))
+	root := cluster.GetPath("vancouver-1")
+	harness.RequireNoError(t, os.MkdirAll(root+"/show/shot", 0o755))
+	harness.RequireNoError(t, os.Symlink("show/shot", root+"/current"))
+	harness.RequireNoError(t, saveFile(root+"/current/file", []byte("saved")))
+	cluster.RunCommand("seal", root+"/show/shot", "--as", root+"/snapshot")
+	for range 2 { // The directory is absent, and then empty.
+		cluster.RunCommand("restore", root+"/snapshot", root+"/current/../new/")
+		harness.RequireNoError(t, os.Remove(root+"/show/new/file"))
+	}
+}

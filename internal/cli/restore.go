@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -42,13 +43,18 @@ func restoreSnapshot(command *cobra.Command, snapshotPath, targetPath string) (e
 	parent, err := os.OpenFile(targetPath, os.O_RDONLY|unix.O_DIRECTORY, 0)
 	isAbsent := errors.Is(err, os.ErrNotExist) && targetPath != ""
 	if isAbsent {
-		parent, err = os.OpenFile(filepath.Dir(filepath.Clean(targetPath)), os.O_RDONLY|unix.O_DIRECTORY, 0)
+		parentPath, _ := filepath.Split(strings.TrimRight(targetPath, "/"))
+		parent, err = os.OpenFile(parentPath+".", os.O_RDONLY|unix.O_DIRECTORY, 0)
 	}
 	if err != nil {
 		return err
 	}
 	defer parent.Close()
-	stagingPath, err := os.MkdirTemp(parent.Name(), stagingPrefix)
+	resolvedPath, err := filepath.EvalSymlinks(parent.Name()) // filepath.Join would cancel ".." against a symbolic link.
+	if err != nil {
+		return err
+	}
+	stagingPath, err := os.MkdirTemp(resolvedPath, stagingPrefix)
 	if err != nil {
 		return err
 	}

@@ -28,20 +28,25 @@ func runLossAtEachStep(t *testing.T, stepCount int, run func(sim *simulation, st
 	})
 }
 
+// startSealWithCopy runs "seal --copy-at --wait" for site 3 at site 2.
+func (fixture *backupFixture) startSealWithCopy(name subject, isConfirmed *bool) {
+	user := fixture.mounts[1]
+	user.startTask(func() {
+		fixture.root = user.sealTree(fixture.source, name, 1<<3)
+		for fixture.root != 0 && !*isConfirmed {
+			pendingBytes, err := sealedtree.AdvanceCopies(treeCluster{mount: user}, fixture.root)
+			if *isConfirmed = err == nil && pendingBytes == 0; !*isConfirmed {
+				user.scheduler.Sleep(200 * time.Millisecond)
+			}
+		}
+	})
+}
+
 // Site 2 takes a snapshot of a tree whose files and parent are at three sites, and waits for a copy at site 3.
 func TestSiteLossAtEachStepOfSnapshotWithCopy(t *testing.T) {
 	runLossAtEachStep(t, 200, func(sim *simulation, step int, lost uint32) (isConfirmed bool) {
 		started := newSplitSource(sim)
-		user := started.mounts[1]
-		user.startTask(func() {
-			started.root = user.sealTree(started.source, subject{started.library, "monday"}, 1<<3)
-			for started.root != 0 && !isConfirmed {
-				pendingBytes, err := sealedtree.AdvanceCopies(treeCluster{mount: user}, started.root)
-				if isConfirmed = err == nil && pendingBytes == 0; !isConfirmed {
-					user.scheduler.Sleep(200 * time.Millisecond)
-				}
-			}
-		})
+		started.startSealWithCopy(subject{started.library, "monday"}, &isConfirmed)
 		sim.runUntilStep(step, 3*time.Second)
 		wasConfirmed := isConfirmed
 		sim.recoverFromLoss(lost)
@@ -53,6 +58,25 @@ func TestSiteLossAtEachStepOfSnapshotWithCopy(t *testing.T) {
 		if wasConfirmed {
 			started.extents = sim.model.sealed[started.root].extents
 			started.requireContent("library/monday")
+		}
+		return wasConfirmed
+	})
+}
+
+// Site 2 seals that tree in place, with a copy at site 3. Until the copy is confirmed, the tree depends on its owner, site 1.
+func TestSiteLossAtEachStepOfSealInPlace(t *testing.T) {
+	runLossAtEachStep(t, 200, func(sim *simulation, step int, lost uint32) (isConfirmed bool) {
+		started := newSplitSource(sim)
+		started.startSealWithCopy(started.name, &isConfirmed)
+		sim.runUntilStep(step, 3*time.Second)
+		wasConfirmed := isConfirmed
+		sim.recoverFromLoss(lost)
+		if lost != 1 && sim.findStored("library/oak/a") == nil && sim.findStored("library/oak/b") == nil {
+			sim.reportViolation("the tree has lost its path, although its owner remains")
+		}
+		if wasConfirmed {
+			started.extents = sim.model.sealed[started.root].extents
+			started.requireContent("library/oak")
 		}
 		return wasConfirmed
 	})

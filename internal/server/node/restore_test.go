@@ -229,6 +229,28 @@ func TestAddedNodeThatMissedARestoreKeepsItsMapToItself(t *testing.T) {
 	newTestMount(c, 1).verifyFiles(t, files)
 }
 
+func TestEmptyFounderOfARestoredSiteReportsTheAddedNodes(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 1})
+	added := c.DeclareNode(1, true)
+	requireNoError(t, c.Admin.AddNode(t.Context(), c.GetConfig(0).GetSite(1), added))
+	c.StartNode(4)
+	c.WaitUntilHealthy()
+	c.StopNode(4)
+	restartSite(t, c, func(path string) error {
+		if path == c.GetDataDirectory(1) {
+			return os.RemoveAll(path)
+		}
+		return errors.Join(copyToBackup(path), restoreBackup(path))
+	})
+	command := admin.NewClient(c.NewEndpoint(pki.Identity{Role: pki.RoleAdmin, Name: "admin"}), c.GetConfig(0))
+	c.WaitUntil("the status of node 1 has four nodes", func() bool {
+		response, err := command.Call(t.Context(), &pb.AdminRequest{Site: 1, Node: 1, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_SITE_STATUS}})
+		requireNoError(t, err)
+		return len(response.Nodes) == 4
+	})
+}
+
 func TestWipedFounderWithItsFirstClusterFileRejoins(t *testing.T) {
 	t.Parallel()
 	for name, loseDisk := range map[string]func(string) error{"same machine": os.RemoveAll, "new machine": replaceMachine} {

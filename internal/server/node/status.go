@@ -54,11 +54,16 @@ func (node *Node) getSiteCapacity() *pb.Capacity {
 }
 
 // getSiteStatus takes the newest map of the nodes that lead a group, because this node's disk may be empty or outdated.
+// Without a leader, any stored map replaces the initial one, which lacks the added nodes.
 func (node *Node) getSiteStatus(ctx context.Context) *pb.AdminResponse {
 	siteMap, responses := node.watcher.GetMap(), map[uint32]*pb.AdminResponse{}
 	node.addNodeStatuses(ctx, siteMap, responses)
 	var leaderMap *pb.SiteMap
+	isInitial := siteMap.Version == 0
 	for _, response := range responses {
+		if isInitial && response.Map.GetVersion() > siteMap.Version {
+			siteMap = response.Map
+		}
 		if len(response.Nodes[0].Leaders) > 0 && response.Map.GetVersion() > leaderMap.GetVersion() {
 			leaderMap = response.Map
 		}
@@ -76,20 +81,27 @@ func (node *Node) addNodeStatuses(ctx context.Context, siteMap *pb.SiteMap, resp
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
 	var group sync.WaitGroup
+	var numbers []uint32
+	if siteMap.Version == 0 {
+		numbers = node.listSiteNodes()
+	}
 	for _, member := range siteMap.Nodes {
-		if responses[member.Number] != nil {
+		numbers = append(numbers, member.Number)
+	}
+	for _, number := range numbers {
+		if responses[number] != nil {
 			continue
 		}
 		added := &pb.AdminResponse{}
-		responses[member.Number] = added
+		responses[number] = added
 		group.Go(func() {
 			response, err := node.routeAdminRequest(ctx, &pb.AdminRequest{
-				Site: node.site, Node: member.Number, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_NODE_STATUS},
+				Site: node.site, Node: number, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_NODE_STATUS},
 			})
 			if len(response.GetNodes()) == 1 {
 				added.Map, added.Nodes = response.Map, response.Nodes
 			} else {
-				added.Nodes = []*pb.NodeStatus{{Node: member.Number, Error: fmt.Sprint(err), Degradation: node.watcher.GetDegradation(member.Number)}}
+				added.Nodes = []*pb.NodeStatus{{Node: number, Error: fmt.Sprint(err), Degradation: node.watcher.GetDegradation(number)}}
 			}
 		})
 	}

@@ -196,11 +196,9 @@ func (node *Node) isDiskConfirmed() bool {
 			hasWitness, hasSilentWitness = true, hasSilentWitness || remote.verdict == nil
 		}
 	}
-	// If a peer's disk is from before this node's addition, the site may have been restored. A peer that was rebuilt since confirms any disk.
-	hasOlderPeer := slices.ContainsFunc(node.peers, func(remote *peer) bool {
-		return remote.hasConflict && !remote.hasEmptyDisk && remote.verdict.Incarnation == emptyIncarnation
-	})
-	isConfirmed := slices.ContainsFunc(node.peers, func(remote *peer) bool { return remote.hasConfirmedFromDisk() && (!hasOlderPeer || !remote.hasNewDisk) })
+	// With a conflict, this node may have missed a restore. A peer that was rebuilt since confirms any disk.
+	hasConflict := slices.ContainsFunc(node.peers, func(remote *peer) bool { return remote.hasConflict && !remote.hasEmptyDisk })
+	isConfirmed := slices.ContainsFunc(node.peers, func(remote *peer) bool { return remote.hasConfirmedFromDisk() && (!hasConflict || !remote.hasNewDisk) })
 	return !hasWitness || (!hasSilentWitness || node.now >= own.verificationTime) && isConfirmed
 }
 

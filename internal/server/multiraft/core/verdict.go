@@ -191,7 +191,7 @@ func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAcce
 	remote.hasEmptyDisk = envelope.Incarnation == emptyIncarnation
 	// An outdated peer may have forgotten positions, but those that it remembers are real. If this disk has
 	// recorded its replacement, or has served with a disk that the peer has left since, they are superseded.
-	isSuperseded := envelope.Incarnation < remote.record.Incarnation || !isAccepted && own.hasServed && remote.agreedRunID != 0
+	isSuperseded := envelope.Incarnation < remote.record.Incarnation || own.hasServed && remote.agreedRunID != 0
 	if verdict.IsOutdated && !isSuperseded {
 		if remote.objectingIncarnation == 0 && own.incarnation != emptyIncarnation {
 			node.config.Logger.Warn("a peer has seen a state that this node's disk lacks", "peer", remote.node, "generation", own.generation)

@@ -176,6 +176,45 @@ func TestAbandonedDiskDoesNotStopARestoredSite(t *testing.T) {
 	})
 }
 
+func TestAbandonedDiskWithALaterIncarnationDoesNotStopARestoredSite(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 3)
+		abandoned := site.restoreSite(func() {
+			site.swapDisk(3, NewDisk(), core.DiskAssessment{})
+			site.startNodes(3)
+			site.loop.RunFor(3 * time.Second)
+			site.waitForConvergence()
+		}, 1, 2, 3)
+		site.startNodes(1, 2, 3)
+		site.loop.RunFor(5 * time.Second)
+		site.swapDisk(3, abandoned[3], core.DiskAssessment{IsSuspect: true, IsBehind: true})
+		site.startNodes(3)
+		site.loop.RunFor(time.Second)
+		site.waitForConvergence()
+		site.requireFounderIncarnation(1, 2)
+	})
+}
+
+func TestRebuiltPeerDoesNotConfirmANodeThatMissedARestore(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 4, 1)
+		site.restoreSite(func() {}, 1, 2, 3)
+		site.startNodes(1, 2, 3)
+		site.loop.RunFor(5 * time.Second)
+		site.swapDisk(1, NewDisk(), core.DiskAssessment{})
+		site.startNodes(1)
+		site.loop.RunFor(5 * time.Second)
+		for _, machine := range site.Machines {
+			machine.IsSuspended = true // Node 4 would be rebuilt if its peers served.
+		}
+		site.startNodes(4)
+		site.loop.RunFor(5 * time.Second)
+		if site.GetMachine(4).Process.Raft.GetStatus().IsVerified {
+			t.Fatal("the abandoned disk of node 4 is confirmed")
+		}
+	})
+}
+
 func TestLateCopyJoinsCopiesThatAlreadyServe(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 5, 3) // Group 0 is on 1 2 3, group 1 on 2 3 4, and group 2 on 3 4 5.
