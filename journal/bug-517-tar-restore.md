@@ -16,6 +16,6 @@ and those that stay in the staging tree for good (`operator/restore_fails_on_rea
 
 I looked for standard tools first, and did not run them: `rsync --ignore-existing` still sets the attributes of surviving directories, and a loop of `find` and `mv -n` follows links in the target.
 
-**Cost.** `unseal` handles the whole snapshot, and fetches what its site lacks, also of files that have survived. Hard links that two runs restore are separate files. Not measured.
+**Cost.** `unseal` handles the whole snapshot, and fetches what its site lacks, also of files that have survived. Not measured.
 
 **Tests.** `TestRestoreAddsOnlyMissingNames`, and the scripts of this bug, three of which run the lines of docs/backup.md.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
@@ -49,22 +51,30 @@ func TestRestoreAddsOnlyMissingNames(t *testing.T) {
 	cluster.RequireCleanAudit("tokyo-1")
 }
 
+func runRestoreAsUser(t *testing.T, cluster *harness.Cluster, user int, snapshotPath, targetPath string) (output []byte, err error) {
+	harness.RequireNoError(t, errors.Join(os.Chmod(string(cluster.Directory), 0o755), os.Chmod(filepath.Dir(string(harness.Program)), 0o755)))
+	command := exec.CommandContext(t.Context(), string(harness.Program), "restore", snapshotPath, targetPath)
+	if os.Geteuid() == 0 {
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(user), Gid: uint32(user)}}
+	}
+	return command.CombinedOutput()
+}
+
+func changeTreeOwner(t *testing.T, root string, user int) {
+	harness.RequireNoError(t, filepath.WalkDir(root, func(path string, _ os.DirEntry, err error) error { return errors.Join(err, os.Lchown(path, user, -1)) }))
+}
+
 func TestOwnerRestoresReadOnlyDirectories(t *testing.T) {
 	cluster := startRecoveryCluster(t, 1)
 	getPath := func(path string) string { return cluster.GetPath("tokyo-1", path) }
 	writeRecoveryFiles(t, cluster, "tokyo-1", "home/work/lost/small", "home/work/kept/inner/small")
 	owner := cmp.Or(os.Geteuid(), 1000)
-	harness.RequireNoError(t, filepath.WalkDir(getPath("home"), func(path string, _ os.DirEntry, err error) error { return errors.Join(err, os.Chown(path, owner, -1)) }))
+	changeTreeOwner(t, getPath("home"), owner)
 	harness.RequireNoError(t, errors.Join(os.Chmod(getPath("home/work/lost"), 0o555), os.Chmod(getPath("home/work/kept/inner"), 0o555)))
 	cluster.RunCommand("seal", getPath("home/work"), "--as", getPath("home/snapshot"))
 	harness.RequireNoError(t, errors.Join(os.Chmod(getPath("home/work/lost"), 0o755), os.RemoveAll(getPath("home/work/lost"))))
 
-	harness.RequireNoError(t, errors.Join(os.Chmod(string(cluster.Directory), 0o755), os.Chmod(filepath.Dir(string(harness.Program)), 0o755)))
-	command := exec.CommandContext(t.Context(), string(harness.Program), "restore", getPath("home/snapshot"), getPath("home/work"))
-	if os.Geteuid() == 0 {
-		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(owner), Gid: uint32(owner)}}
-	}
-	if output, err := command.CombinedOutput(); err != nil {
+	if output, err := runRestoreAsUser(t, cluster, owner, getPath("home/snapshot"), getPath("home/work")); err != nil {
 		t.Fatalf("the restore failed with %v: %s", err, output)
 	}
 	harness.RequireNoError(t, checkRecoveryFiles(cluster, "tokyo-1", "home/work/lost/small"))
@@ -84,5 +94,75 @@ func TestRestoreResolvesTheParentOfASymbolicLink(t *testing.T) {
 	for range 2 { // The directory is absent, and then empty.
 		cluster.RunCommand("restore", root+"/snapshot", root+"/current/../new/")
 		harness.RequireNoError(t, os.Remove(root+"/show/new/file"))
+	}
+}
+
+func TestRestoreLinksMissingNamesToUnchangedSurvivors(t *testing.T) {
+	cluster := startRecoveryCluster(t, 1)
+	getPath := func(path string) string { return cluster.GetPath("tokyo-1", "home", path) }
+	getInfo := func(path string) os.FileInfo {
+		info, err := os.Lstat(getPath(path))
+		harness.RequireNoError(t, err)
+		return info
+	}
+	const lost = "work/lost\xff"
+	content, owner := generateContent(1, 3<<20), cmp.Or(os.Geteuid(), 1000)
+	expectedLinks := map[string]bool{"kept": true, "symlink": true, "rewritten": false, "private": false, "sealed/file": false}
+	harness.RequireNoError(t, errors.Join(os.MkdirAll(getPath("work/sealed"), 0o755), os.MkdirAll(getPath(lost+"/sealed"), 0o755), os.Symlink("kept", getPath("work/symlink"))))
+	for name := range expectedLinks {
+		if name != "symlink" {
+			harness.RequireNoError(t, os.WriteFile(getPath("work/"+name), content, 0o644))
+		}
+		harness.RequireNoError(t, os.Link(getPath("work/"+name), getPath(lost+"/"+name)))
+	}
+	harness.RequireNoError(t, errors.Join(os.Link(getPath("work/kept"), getPath("work/third")), os.Chmod(getPath(lost), 0o555)))
+	changeTreeOwner(t, getPath("."), owner)
+	cluster.RunCommand("seal", getPath("work"), "--as", getPath("snapshot"))
+	rewritten := append(bytes.Clone(content[:len(content)-1]), ^content[len(content)-1])
+	harness.RequireNoError(t, errors.Join(os.Chmod(getPath(lost), 0o755), os.RemoveAll(getPath(lost)), os.Remove(getPath("work/third")), os.Chmod(getPath("work/private"), 0o600),
+		os.WriteFile(getPath("work/rewritten"), rewritten, 0o644), os.Chtimes(getPath("work/rewritten"), time.Time{}, getInfo("snapshot/rewritten").ModTime())))
+	cluster.RunCommand("seal", getPath("work/sealed"))
+
+	output, err := runRestoreAsUser(t, cluster, owner, getPath("snapshot"), getPath("work"))
+	if err != nil || bytes.Count(output, []byte("becomes a separate file")) != 3 {
+		t.Errorf("the restore has the error %v and the output %q, expected 3 separate files", err, output)
+	}
+	for name, expected := range expectedLinks {
+		if actual := os.SameFile(getInfo("work/"+name), getInfo(lost+"/"+name)); actual != expected {
+			t.Errorf("%s: os.SameFile is %t, expected %t", name, actual, expected)
+		}
+		harness.RequireNoError(t, harness.CheckContent(getPath(lost+"/"+name), content))
+	}
+	if count := getInfo("work/kept").Sys().(*syscall.Stat_t).Nlink; count != 3 {
+		t.Errorf("the link count is %d, expected 3", count)
+	}
+	if actual, expected := getInfo(lost), getInfo("snapshot/lost\xff"); actual.Mode() != expected.Mode() || !actual.ModTime().Equal(expected.ModTime()) {
+		t.Errorf("the restored directory has %v and %v, expected %v and %v", actual.Mode(), actual.ModTime(), expected.Mode(), expected.ModTime())
+	}
+	harness.RequireNoError(t, harness.CheckContent(getPath("work/rewritten"), rewritten))
+	cluster.RequireCleanAudit("tokyo-1")
+}
+
+func TestRefusedRestoreLeavesNoStagingTree(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can act as two users")
+	}
+	const user, otherUser = 1000, 1001
+	cluster := startRecoveryCluster(t, 1)
+	for mode, isExpectedToSucceed := range map[os.FileMode]bool{0o755: false, 0o777 | os.ModeSticky: false, 0o777: true} {
+		home := "home-" + mode.String()
+		getPath := func(path string) string { return cluster.GetPath("tokyo-1", home, path) }
+		writeRecoveryFiles(t, cluster, "tokyo-1", home+"/work/other/small")
+		changeTreeOwner(t, getPath("."), user)
+		changeTreeOwner(t, getPath("work/other"), otherUser)
+		harness.RequireNoError(t, os.Chmod(getPath("work/other"), mode))
+		cluster.RunCommand("seal", getPath("work"), "--as", getPath("snapshot"))
+		harness.RequireNoError(t, os.Remove(getPath("work/other/small")))
+
+		output, err := runRestoreAsUser(t, cluster, user, getPath("snapshot"), getPath("work"))
+		names, globErr := filepath.Glob(getPath("work/*"))
+		if (err == nil) != isExpectedToSucceed || globErr != nil || len(names) != 1 {
+			t.Errorf("mode %v: the restore has the error %v and the output %q, and leaves %q; expected success: %t, and one name", mode, err, output, names, isExpectedToSucceed)
+		}
 	}
 }

@@ -25,7 +25,8 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore SNAPSHOT DIRECTORY",
 		Short: "Add the names of a snapshot that a directory lacks",
 		Long: `Give DIRECTORY each file and directory of SNAPSHOT whose name it lacks, and print those paths. Nothing that
-exists is changed. If DIRECTORY is absent, it becomes a writable copy of SNAPSHOT. Both are in one mount.
+exists is changed, except that a file which is as in SNAPSHOT gets its missing hard links back. If DIRECTORY is
+absent, it becomes a writable copy of SNAPSHOT. Both are in one mount.
 
 Each name appears with its whole content, owner and permissions, so an interrupted command can be repeated. It
 works in a directory ` + stagingPrefix + `* in or beside DIRECTORY, which you must delete if the command was killed.`,
@@ -78,6 +79,8 @@ func restoreSnapshot(command *cobra.Command, snapshotPath, targetPath string) (e
 			return fmt.Errorf("restore %q: %w", targetPath, err)
 		}
 		reportName(targetPath)
+	} else if err := linkToSurvivors(ctx, staging, parent, command.ErrOrStderr()); err != nil {
+		return err
 	} else if err := addMissingNames(ctx, staging, stagedTreeName, parent, reportName); err != nil {
 		return err
 	}
@@ -85,7 +88,7 @@ func restoreSnapshot(command *cobra.Command, snapshotPath, targetPath string) (e
 	return nil
 }
 
-// cloneTree creates a writable tree at treePath that shares the extents of sourcePath.
+// cloneTree creates a writable tree at treePath that shares the extents of sourcePath, and that the caller can remove.
 func cloneTree(command *cobra.Command, sourcePath, treePath string) error {
 	snapshot, err := control.FindNewPath(command.Context(), treePath)
 	if err != nil {
@@ -94,7 +97,7 @@ func cloneTree(command *cobra.Command, sourcePath, treePath string) error {
 	if _, err := control.Seal.Invoke(command.Context(), sourcePath, control.SealParameters{Snapshot: snapshot}, newProgressPrinter(command)); err != nil {
 		return err
 	}
-	_, err = control.Unseal.Invoke(command.Context(), treePath, control.UnsealParameters{}, newProgressPrinter(command))
+	_, err = control.Unseal.Invoke(command.Context(), treePath, control.UnsealParameters{RequireRemovable: true}, newProgressPrinter(command))
 	return err
 }
 

@@ -34,6 +34,8 @@ type SealParameters struct {
 // UnsealParameters are those of Unseal.
 type UnsealParameters struct {
 	Remove bool `json:"remove"`
+	// RequireRemovable fails unless the caller could delete all of the unsealed tree.
+	RequireRemovable bool `json:"require_removable,omitempty"`
 }
 
 // CanonicalPath is a path from a mount point, without symbolic links.
@@ -154,6 +156,9 @@ func (methods *placement) unsealTree(ctx context.Context, call *Call, parameters
 		return none, err
 	}
 	name, err := call.getReplaceableName(steps)
+	if err == nil && parameters.RequireRemovable {
+		err = methods.volume.CheckRemovable(ctx, call.Caller, steps[len(steps)-1].inode.ID)
+	}
 	if err != nil {
 		return none, err
 	}

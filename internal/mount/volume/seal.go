@@ -102,6 +102,14 @@ func (volume *Volume) Unseal(ctx context.Context, caller *pb.Credentials, name N
 	})
 }
 
+// CheckRemovable calls sealedtree.CheckRemovable.
+func (volume *Volume) CheckRemovable(ctx context.Context, caller *pb.Credentials, root uint64) error {
+	if !fragment.IsSealedRoot(root) {
+		return fmt.Errorf("it is not the root of a sealed tree: %w", syscall.EINVAL)
+	}
+	return sealedtree.CheckRemovable(&treeCluster{volume: volume, ctx: ctx}, volume.getEffectiveCaller(caller), root)
+}
+
 // changeTreeName locks name before anything is frozen, since a mutation that waits for a freeze may hold that lock.
 func (volume *Volume) changeTreeName(ctx context.Context, caller *pb.Credentials, name Name, change func(claimant *pb.Credentials, current uint64) error) error {
 	unlock, err := volume.names.lockNames(ctx, name)

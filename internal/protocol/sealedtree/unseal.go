@@ -83,6 +83,42 @@ func Unseal(cluster Cluster, caller *pb.Credentials, directory uint64, name stri
 	return publishDraft(cluster, caller, &pb.Publish{Directory: directory, Name: []byte(name), Replaced: root, Draft: draft})
 }
 
+// CheckRemovable fails with EACCES unless caller could remove each name of the tree that Unseal makes of root.
+func CheckRemovable(cluster Cluster, caller *pb.Credentials, root uint64) error {
+	tree, err := loadPermittedTree(cluster, caller, root)
+	if err != nil {
+		return err
+	}
+	top, err := tree.decodeNode(root)
+	if err != nil {
+		return err
+	}
+	levels, links, err := (&restorer{tree: tree}).listNames(top)
+	if err != nil {
+		return err
+	}
+	checkDirectory := permission.NewSubtreeCheck(caller, permission.Write)
+	for _, name := range slices.Concat(append(levels, links)...) {
+		directory, err := tree.GetNode(name.directory)
+		if err != nil {
+			return err
+		}
+		mode, uid, gid := directory.Inode.Mode, directory.Inode.Uid, directory.Inode.Gid
+		isRemovable := checkDirectory == nil || checkDirectory(mode, uid, gid) == nil
+		if isRemovable && permission.NeedsOwnedChild(caller, mode, uid) {
+			child, err := tree.decodeNode(name.entry.Child)
+			if err != nil {
+				return err
+			}
+			isRemovable = permission.HasOwnerRights(caller, child.Inode.Uid, child.Inode.Gid)
+		}
+		if !isRemovable {
+			return fmt.Errorf("%q is in a directory of user %d, from which user %d may not move it: %w", name.formatPath(), uid, caller.GetUid(), syscall.EACCES)
+		}
+	}
+	return nil
+}
+
 func (restore *restorer) fillDraft(top *pb.SealedNode) error {
 	levels, links, err := restore.listNames(top)
 	if err != nil {
