@@ -35,6 +35,17 @@ Such a node cannot tell whether its silent peers have stopped or served on, so i
 I rejected dropping the admission after some time without a majority: a restore can be faster than any timeout. My first version had no withdrawal. Nothing wrong was served, but the
 running node gave mounts the history of the copies, and they then refused the current disks.
 
+### Empty disks were founded during an upgrade from format 1
+
+Format 1 recorded no other site. The upgraded sites refused new disks of a site that they had listed, but `site accept-disks` made those count as current. They were recorded, and the real disks
+were rejected for good (`operator/emptied_site_serves_after_upgrade --accept`, which now passes on Linux 7.3).
+
+A history now says whether it began on empty disks. A site objects to such a history of a site that it had listed before its upgrade, and does not record it.
+The flag is on the founded history, not on the upgraded one: a history that format 2 began has neither, and must be accepted.
+
+Rejected: scanning the shards for fragments of that site, to tell it from one that was only listed. Finding none proves nothing about the root's site or a third site's entries.
+A site that never ran is removed and added instead, which gives it a new number (`operator/listed_site_is_added_after_upgrade`). Sites that are silent during the command object when they return.
+
 ## Cost
 
 One `pwrite` of 41 bytes per log batch. A site whose machines have all rebooted does not start in a complete cut without an administrator. A cluster of one site needs
@@ -57,9 +68,18 @@ The argument also holds if other sites answer at the last start. Let B save and 
 The other sites are then in the same state in A and B. So some interval before a stop always remains. Its length, a second, is a choice: more frequent reports or a final one at SIGTERM
 would shorten it, and I have tried neither. [Bug 118](bug-118-reverted-machine-outvotes.md) was a case in which a witness answered and was ignored.
 
-One case is not proved unfixable. During an upgrade from format 1, `site accept-disks` founds a site that has served before, and its own disks are then rejected
-(`operator/emptied_site_serves_after_upgrade --accept`). The other sites have no record of its history, and a site that was only listed needs that command. Their shards may have entries
-for its fragments, which a scan could find; I have not built that.
+Each limit of docs/backup.md is such a pair. In A the site must serve, in B it has old disks, and from the last start on its nodes observe the same:
+
+| Limit | A, in which it must serve | What B adds, unseen |
+|---|---|---|
+| Machines rolled back with their memory | The site's processes pause or restart during a cut. | Saves, and the rollback |
+| Machines that a site has left | They stop, and start again during a cut. | Copies of their disks serve on other machines meanwhile. |
+| One site, or disks and a cluster file from before the first `site add` | The only site of a cluster reboots. | Saves or the `site add`, and the rollback |
+| A copy on other machines | The documented move: the source stopped at the copy. | The source started again in a cut, and saved. No message of that run has arrived anywhere. |
+| A rollback to the last second | The site crashed at that state. | Saves that no report had covered yet |
+| One machine, beside a lagging and a dead node | A power loss, after which one node stays dead | Saves on the reverted and the dead node |
+
+Refusing A instead would break P1's restart, work in a cut, or the loss of any one machine. A counter in hardware that no rollback reverts would be a witness, but a virtual machine's is reverted with it, and the brief assumes none.
 
 ### Why a site that reboots in a complete cut waits
 
@@ -70,4 +90,5 @@ since handed over a second owner, and waiting in A costs one command. So the sit
 ## Tests
 
 `TestWrongDisksServeNothingAndTheCurrentOnesServeAgain`, `TestCopyOfARunningSiteNeedsAcceptance`, `TestCopyThatLacksSavesFromACutNeedsAcceptance`,
-`TestRebootedSiteNeedsOneOtherSiteOrAcceptance`, `TestOldCopyFormsNoMajorityWithANodeThatIsOlder`, `TestRollbackThatNoPeerRemembersLosesNoCommand`, `TestRunningNodeDoesNotVouchForTwoPeers`.
+`TestRebootedSiteNeedsOneOtherSiteOrAcceptance`, `TestOldCopyFormsNoMajorityWithANodeThatIsOlder`, `TestRollbackThatNoPeerRemembersLosesNoCommand`, `TestRunningNodeDoesNotVouchForTwoPeers`,
+`TestUpgradedSiteObjectsToAFoundedHistoryOfAnEarlierSite`.

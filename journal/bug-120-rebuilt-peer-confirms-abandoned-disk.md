@@ -9,3 +9,5 @@
 **Cost.** A current disk waits if one peer starts on an old disk, and all others were rebuilt while it was down. Emptying the old disk ends that.
 
 **Tests.** `TestRebuiltPeerDoesNotConfirmANodeThatMissedARestore`, and the script `operator/missed_restore_spreads_map_through_replaced_disk`.
+On Linux 7.3 the script fails before the fix of bug 119, and passed 5 of 5 runs with that fix alone, whose rule for site maps hides the wrong confirmation.
+The test fails with that fix alone. Its first version did not: the peers had never recorded the fourth node.

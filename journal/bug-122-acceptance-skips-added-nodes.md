@@ -8,4 +8,4 @@
 
 **Cost.** Its answer takes 2 s if one of those is silent.
 
-**Tests.** `TestEmptyFounderOfARestoredSiteReportsTheAddedNodes`, and the script `operator/accept_disks_skips_added_nodes`.
+**Tests.** `TestEmptyFounderOfALeaderlessSiteReportsTheAddedNodes`, and the script `operator/accept_disks_skips_added_nodes`.

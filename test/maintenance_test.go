@@ -11,7 +11,8 @@ import (
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
-// TestPromisesHoldDuringMaintenance checks a history in which each site drains a node, replaces a dead one and has a full disk.
+// TestPromisesHoldDuringMaintenance checks a history in which each site drains a node, replaces a dead one and has full disks.
+// Only two full disks may give ENOSPC.
 func TestPromisesHoldDuringMaintenance(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can create a tmpfs")

@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -32,9 +31,7 @@ type powerLossTest struct {
 	runningNodes []string
 	// addedNode, if not nil, is a running node that the simulation does not know.
 	addedNode *exec.Cmd
-	// allowsNoSpace makes the saver repeat a save after ENOSPC.
-	allowsNoSpace bool
-	savers        []*saver
+	savers    []*saver
 }
 
 func startPowerLossTest(t *testing.T, cluster *harness.Cluster, nodeCount uint32, configure func(*sim.Topology)) *powerLossTest {
@@ -81,7 +78,7 @@ func (test *powerLossTest) startAddedNode(arguments ...string) {
 func (test *powerLossTest) saveFiles(ctx context.Context, current *saver) {
 	root := test.GetPath(powerLossMount)
 	err := os.Mkdir(current.getDirectory(root), 0o755)
-	for ctx.Err() == nil && (err == nil || test.allowsNoSpace && errors.Is(err, syscall.ENOSPC)) {
+	for ctx.Err() == nil && err == nil {
 		if err = saveFile(current.getFile(root, current.savedCount.Load())); err == nil {
 			current.savedCount.Add(1)
 		}
@@ -183,13 +180,13 @@ func TestHealthySiteSurvivesPowerLossAfterAFullDisk(t *testing.T) {
 	cluster := newClusterForSmallDisks(t)
 	disk := attachSmallDisk(t, cluster, faultyNode)
 	test := startPowerLossTest(t, cluster, 3, func(*sim.Topology) {})
-	test.allowsNoSpace = true
 	fillDisk := func(freeBytes int64) {
 		harness.RequireNoError(t, disk.FillSpace(freeBytes))
 		test.waitForNode(faultyNode, "has no space", func(node admin.NodeStatus) bool { return node.AvailableBytes == 0 })
 	}
 	test.runRound("only the reserve is free", func() {
 		fillDisk(200 << 20)
+		test.waitForSaves()
 		harness.RequireNoError(t, disk.FreeSpace())
 	})
 	test.runRound("nothing is free", func() {

@@ -140,6 +140,53 @@ func TestFullDisksRefuseWritesAndRecover(t *testing.T) {
 	}
 }
 
+// TestOneFullNodeCausesNoError saves until the databases of that node have no byte left, and then follows the manual's remedy.
+func TestOneFullNodeCausesNoError(t *testing.T) {
+	cluster := newClusterForSmallDisks(t)
+	disk := attachSmallDisk(t, cluster, faultyNode)
+	cluster.StartProcesses(sim.NewTopology(1))
+	filler := &diskFiller{directory: cluster.GetPath("vancouver-1"), content: generateContent(1, 60<<10)}
+	saveFiles := func() {
+		for range 64 {
+			name := fmt.Sprint(len(filler.savedNames))
+			harness.RequireNoError(t, saveFile(filler.getFile(name)))
+			filler.savedNames = append(filler.savedNames, name)
+		}
+	}
+	harness.RequireNoError(t, disk.FillSpace(32<<20))
+	for isRunning := true; isRunning; saveFiles() {
+		if savedMiB := len(filler.savedNames) * len(filler.content) >> 20; savedMiB > smallDiskMiB {
+			t.Fatalf("%s still runs after %d MiB", faultyNode, savedMiB)
+		}
+		isRunning = cluster.ReadStatus().Sites[0].Nodes[2].PID != 0
+	}
+	largePath, largeContent := cluster.GetPath("vancouver-1", "large"), generateContent(2, 3<<20)
+	harness.RequireNoError(t, errors.Join(saveFile(largePath, largeContent), disk.FreeSpace()))
+	cluster.RunSimCommand("node", "start", faultyNode)
+	waitForSiteStatus(t, cluster, "vancouver", "the site is healthy", isHealthy)
+	cluster.RunSimCommand("node", "kill", "vancouver-1")
+	restartMounts(t, cluster, "vancouver-1")
+	harness.RequireNoError(t, errors.Join(filler.verifyFiles(), harness.CheckContent(largePath, largeContent)))
+}
+
+// TestFullNodeIsProtectedWhileAnotherIsDown keeps the majority, without which nothing could be deleted.
+func TestFullNodeIsProtectedWhileAnotherIsDown(t *testing.T) {
+	cluster := newClusterForSmallDisks(t)
+	disk := attachSmallDisk(t, cluster, faultyNode)
+	cluster.StartProcesses(sim.NewTopology(1))
+	path := cluster.GetPath("vancouver-1", "small")
+	harness.RequireNoError(t, disk.FillSpace(200<<20))
+	cluster.RunSimCommand("node", "kill", "vancouver-1")
+	harness.WaitUntil(t, "a save gives ENOSPC", func() error {
+		if err := saveFile(path, []byte("content")); !errors.Is(err, syscall.ENOSPC) {
+			return errors.Join(errors.New("the save has not given ENOSPC"), err)
+		}
+		return nil
+	})
+	cluster.RunSimCommand("node", "start", "vancouver-1")
+	harness.WaitUntil(t, "a save succeeds", func() error { return saveFile(path, []byte("content")) })
+}
+
 func waitUntilWritable(t *testing.T, cluster *harness.Cluster, content []byte) {
 	t.Helper()
 	path := cluster.GetPath("vancouver-1", "new")

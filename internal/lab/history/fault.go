@@ -18,7 +18,7 @@ const (
 	FaultMountKill    FaultKind = "mount_kill"
 	FaultMountPause   FaultKind = "mount_pause"
 	FaultMountIsolate FaultKind = "mount_isolate"
-	// FaultDiskFull fills the disks of the nodes in Targets. It may cause only ENOSPC.
+	// FaultDiskFull fills the disks of the nodes in Targets, which are two of each site. It may cause only ENOSPC.
 	FaultDiskFull FaultKind = "disk_full"
 	// FaultClockJump steps a wall clock, and may cause no error. Targets has the process and its new offset.
 	FaultClockJump FaultKind = "clock_jump"

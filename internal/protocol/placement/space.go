@@ -14,7 +14,7 @@ import (
 func ExplainLackOfSpace(space *pb.SiteSpace, byteCount uint64) string {
 	switch {
 	case space.GetIsFull():
-		return "one of its nodes is full"
+		return "too many of its nodes are full"
 	case space != nil && byteCount > space.MoveCapacityBytes:
 		return fmt.Sprintf("the move needs %s, and %s are available beyond the %d%% that the site keeps for its own saves",
 			humanize.IBytes(byteCount), humanize.IBytes(space.MoveCapacityBytes), fragment.MoveHeadroomPercent)

@@ -850,7 +850,9 @@ type SiteHistory struct {
 	// objecting_sites is SiteAdmission.lasting_objections. Once it is stored, these disks never serve again.
 	ObjectingSites uint32 `protobuf:"fixed32,3,opt,name=objecting_sites,json=objectingSites,proto3" json:"objecting_sites,omitempty"`
 	// earlier_sites has bit N set if site N was in the cluster before this site recorded positions.
-	EarlierSites  uint32 `protobuf:"fixed32,4,opt,name=earlier_sites,json=earlierSites,proto3" json:"earlier_sites,omitempty"`
+	EarlierSites uint32 `protobuf:"fixed32,4,opt,name=earlier_sites,json=earlierSites,proto3" json:"earlier_sites,omitempty"`
+	// is_founded means that the history began on empty disks. Histories of format version 2 lack it.
+	IsFounded     bool `protobuf:"varint,5,opt,name=is_founded,json=isFounded,proto3" json:"is_founded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +913,13 @@ func (x *SiteHistory) GetEarlierSites() uint32 {
 		return x.EarlierSites
 	}
 	return 0
+}
+
+func (x *SiteHistory) GetIsFounded() bool {
+	if x != nil {
+		return x.IsFounded
+	}
+	return false
 }
 
 type SiteRun struct {
@@ -1150,8 +1159,9 @@ type HistoryCommand struct {
 	//	*HistoryCommand_RecordReport
 	//	*HistoryCommand_RecordObjections
 	Kind isHistoryCommand_Kind `protobuf_oneof:"kind"`
-	// earlier_sites becomes that of the own history at its first advance.
+	// earlier_sites and is_founded become those of the own history at its first advance.
 	EarlierSites  uint32 `protobuf:"fixed32,4,opt,name=earlier_sites,json=earlierSites,proto3" json:"earlier_sites,omitempty"`
+	IsFounded     bool   `protobuf:"varint,5,opt,name=is_founded,json=isFounded,proto3" json:"is_founded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1225,6 +1235,13 @@ func (x *HistoryCommand) GetEarlierSites() uint32 {
 		return x.EarlierSites
 	}
 	return 0
+}
+
+func (x *HistoryCommand) GetIsFounded() bool {
+	if x != nil {
+		return x.IsFounded
+	}
+	return false
 }
 
 type isHistoryCommand_Kind interface {
@@ -1510,12 +1527,14 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x0fconfirmed_sites\x18\x02 \x01(\aR\x0econfirmedSites\x12'\n" +
 	"\x0fobjecting_sites\x18\x03 \x01(\aR\x0eobjectingSites\x12%\n" +
 	"\x0eagreeing_sites\x18\x04 \x01(\aR\ragreeingSites\x12-\n" +
-	"\x12lasting_objections\x18\x05 \x01(\aR\x11lastingObjections\"\x94\x01\n" +
+	"\x12lasting_objections\x18\x05 \x01(\aR\x11lastingObjections\"\xb3\x01\n" +
 	"\vSiteHistory\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.roamfs.SiteRunR\x04runs\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x04R\x04tick\x12'\n" +
 	"\x0fobjecting_sites\x18\x03 \x01(\aR\x0eobjectingSites\x12#\n" +
-	"\rearlier_sites\x18\x04 \x01(\aR\fearlierSites\"8\n" +
+	"\rearlier_sites\x18\x04 \x01(\aR\fearlierSites\x12\x1d\n" +
+	"\n" +
+	"is_founded\x18\x05 \x01(\bR\tisFounded\"8\n" +
 	"\aSiteRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1535,13 +1554,15 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x06is_new\x18\x05 \x01(\bR\x05isNew\x12\x19\n" +
 	"\blog_term\x18\x06 \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18\a \x01(\x04R\blogIndex\x12\x1b\n" +
-	"\tis_lookup\x18\b \x01(\bR\bisLookup\"\xca\x01\n" +
+	"\tis_lookup\x18\b \x01(\bR\bisLookup\"\xe9\x01\n" +
 	"\x0eHistoryCommand\x12!\n" +
 	"\vadvance_run\x18\x01 \x01(\x06H\x00R\n" +
 	"advanceRun\x129\n" +
 	"\rrecord_report\x18\x02 \x01(\v2\x12.roamfs.SiteReportH\x00R\frecordReport\x12-\n" +
 	"\x11record_objections\x18\x03 \x01(\aH\x00R\x10recordObjections\x12#\n" +
-	"\rearlier_sites\x18\x04 \x01(\aR\fearlierSitesB\x06\n" +
+	"\rearlier_sites\x18\x04 \x01(\aR\fearlierSites\x12\x1d\n" +
+	"\n" +
+	"is_founded\x18\x05 \x01(\bR\tisFoundedB\x06\n" +
 	"\x04kind\"\xc4\x01\n" +
 	"\fReadyLearner\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12'\n" +

@@ -249,6 +249,7 @@ func (m *SiteHistory) CloneVT() *SiteHistory {
 	r.Tick = m.Tick
 	r.ObjectingSites = m.ObjectingSites
 	r.EarlierSites = m.EarlierSites
+	r.IsFounded = m.IsFounded
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*SiteRun, len(rhs))
 		for k, v := range rhs {
@@ -335,6 +336,7 @@ func (m *HistoryCommand) CloneVT() *HistoryCommand {
 	}
 	r := new(HistoryCommand)
 	r.EarlierSites = m.EarlierSites
+	r.IsFounded = m.IsFounded
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isHistoryCommand_Kind }).CloneVT()
 	}
@@ -1120,6 +1122,16 @@ func (m *SiteHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFounded {
+		i--
+		if m.IsFounded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.EarlierSites != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.EarlierSites))
@@ -1381,6 +1393,16 @@ func (m *HistoryCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.IsFounded {
+		i--
+		if m.IsFounded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.EarlierSites != 0 {
 		i -= 4
@@ -1883,6 +1905,9 @@ func (m *SiteHistory) SizeVT() (n int) {
 	if m.EarlierSites != 0 {
 		n += 5
 	}
+	if m.IsFounded {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1971,6 +1996,9 @@ func (m *HistoryCommand) SizeVT() (n int) {
 	}
 	if m.EarlierSites != 0 {
 		n += 5
+	}
+	if m.IsFounded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3904,6 +3932,26 @@ func (m *SiteHistory) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EarlierSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFounded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFounded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4449,6 +4497,26 @@ func (m *HistoryCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EarlierSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFounded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFounded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6656,6 +6724,26 @@ func (m *SiteHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.EarlierSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFounded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFounded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7201,6 +7289,26 @@ func (m *HistoryCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.EarlierSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFounded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFounded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

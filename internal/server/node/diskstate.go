@@ -32,6 +32,8 @@ type diskEvidence struct {
 	hasOrigin, isOriginal bool
 	// hasEarlierFormat means that the directory has not served since its upgrade.
 	hasEarlierFormat bool
+	// wasNew means that the directory had never served when this process started.
+	wasNew bool
 	// state is a pb.DiskState.
 	state atomic.Int32
 }
@@ -53,7 +55,7 @@ func openDiskEvidence(node *Node, witnessPath string, identity diskIdentity) (ev
 			return nil, err
 		}
 	}
-	evidence.hasEarlierFormat = evidence.phase == ""
+	evidence.hasEarlierFormat, evidence.wasNew = evidence.phase == "", evidence.phase == phaseNew
 	evidence.witness, err = openWitnessFile(witnessPath, identity)
 	return evidence, err
 }

@@ -229,20 +229,22 @@ func TestAddedNodeThatMissedARestoreKeepsItsMapToItself(t *testing.T) {
 	newTestMount(c, 1).verifyFiles(t, files)
 }
 
-func TestEmptyFounderOfARestoredSiteReportsTheAddedNodes(t *testing.T) {
+func TestEmptyFounderOfALeaderlessSiteReportsTheAddedNodes(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 1})
 	added := c.DeclareNode(1, true)
 	requireNoError(t, c.Admin.AddNode(t.Context(), c.GetConfig(0).GetSite(1), added))
 	c.StartNode(4)
-	c.WaitUntilHealthy()
-	c.StopNode(4)
-	restartSite(t, c, func(path string) error {
-		if path == c.GetDataDirectory(1) {
-			return os.RemoveAll(path)
-		}
-		return errors.Join(copyToBackup(path), restoreBackup(path))
+	c.WaitUntil("node 4 has a map that lists it", func() bool {
+		response, err := c.Admin.Call(t.Context(), &pb.AdminRequest{Site: 1, Node: 4, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_SITE_MAP}})
+		return err == nil && len(response.Map.Nodes) == 4
 	})
+	for number := uint32(1); number <= 4; number++ {
+		c.StopNode(number)
+	}
+	requireNoError(t, os.RemoveAll(c.GetDataDirectory(1)))
+	c.StartNode(1)
+	c.StartNode(4) // It has the stored map, and no group has a majority.
 	command := admin.NewClient(c.NewEndpoint(pki.Identity{Role: pki.RoleAdmin, Name: "admin"}), c.GetConfig(0))
 	c.WaitUntil("the status of node 1 has four nodes", func() bool {
 		response, err := command.Call(t.Context(), &pb.AdminRequest{Site: 1, Node: 1, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_SITE_STATUS}})

@@ -75,7 +75,9 @@ func (replica *mapReplica) runHistory(ctx context.Context, term uint64) {
 }
 
 func (run *historyRun) advanceHistory(ctx context.Context) (*pb.SiteHistory, error) {
-	result, err := run.replica.commitHistoryCommand(ctx, run.term, &pb.HistoryCommand{Kind: &pb.HistoryCommand_AdvanceRun{AdvanceRun: run.id}, EarlierSites: run.earlierSites})
+	result, err := run.replica.commitHistoryCommand(ctx, run.term, &pb.HistoryCommand{
+		Kind: &pb.HistoryCommand_AdvanceRun{AdvanceRun: run.id}, EarlierSites: run.earlierSites, IsFounded: run.replica.node.evidence.wasNew,
+	})
 	history, _ := result.(*pb.SiteHistory)
 	return history, err
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -19,8 +18,8 @@ const (
 	fullFlushInterval = 2 * time.Second
 )
 
-// spaceMonitor keeps shards from growing while any of their replicas is on a full disk. A replica
-// cannot refuse a log entry, so only the leader can protect it. See journal/full-disks.md.
+// spaceMonitor keeps shards from growing while their majority needs a replica on a full disk. A replica
+// cannot refuse a log entry, so only the leader can protect it. See journal/bug-218-one-full-node.md.
 type spaceMonitor struct {
 	// reports maps the number of another node to its last capacityReport.
 	reports sync.Map
@@ -47,10 +46,6 @@ func (monitor *spaceMonitor) getCapacity(node uint32) *pb.Capacity {
 		return stored.(capacityReport).capacity
 	}
 	return nil
-}
-
-func (monitor *spaceMonitor) isFull(node uint32) bool {
-	return isCapacityUsedUp(monitor.getCapacity(node))
 }
 
 func isCapacityUsedUp(capacity *pb.Capacity) bool {
@@ -85,9 +80,19 @@ func computeMoveCapacity(siteMap *pb.SiteMap, getCapacity func(node uint32) *pb.
 	return leastBytes * nodeCount / uint64(max(1, len(siteMap.MapGroup.GetVoters())))
 }
 
-// hasFreeSpace reports whether this node and all voters of shard have space.
+// hasFreeSpace reports whether no voter of shard is full, or a majority is known to have space. A full voter
+// then uses up its reserve and exits, which the shard survives.
 func (node *Node) hasFreeSpace(shard uint32) bool {
-	return node.extents.HasFreeSpace() && !slices.ContainsFunc(node.watcher.GetMap().Shards[shard].Voters, node.space.isFull)
+	voters, fullCount, availableCount := node.watcher.GetMap().Shards[shard].Voters, 0, 0
+	for _, number := range voters {
+		switch capacity := node.space.getCapacity(number); {
+		case number == node.number && !node.extents.HasFreeSpace(), number != node.number && isCapacityUsedUp(capacity):
+			fullCount++
+		case number == node.number || capacity != nil:
+			availableCount++
+		}
+	}
+	return fullCount == 0 || 2*availableCount > len(voters)
 }
 
 // checkSpace tells the site when the disk fills or has space again, and flushes the database.
@@ -100,7 +105,7 @@ func (node *Node) checkSpace() {
 		monitor.wasFull = isFull
 		node.announcer.updateAll()
 		if isFull {
-			node.logger.Warn("the disk is full; shards with a replica here refuse new data")
+			node.logger.Warn("the disk is full; shards with a replica here refuse new data if a second of their nodes is full or down")
 		} else {
 			node.logger.Info("the disk has space again")
 		}

@@ -190,7 +190,6 @@ func runRandomStarts(t *testing.T, random *rand.Rand, hasSecondSite, changesMach
 		calls.Wait()
 	}
 
-	c.SetSiteDown(1, false)
 	lastNumber := uint32(3)
 	if changesMachines && hasSecondSite {
 		lastNumber = 6
@@ -198,6 +197,7 @@ func runRandomStarts(t *testing.T, random *rand.Rand, hasSecondSite, changesMach
 	for number := uint32(1); number <= lastNumber; number++ {
 		shuffler.stopNode(number)
 	}
+	c.SetSiteDown(1, false) // Site 2 records copies before they serve, so stopNode cannot judge them during their admission.
 	for number := uint32(1); number <= lastNumber; number++ {
 		c.StartNode(number)
 	}
@@ -207,5 +207,33 @@ func runRandomStarts(t *testing.T, random *rand.Rand, hasSecondSite, changesMach
 		for _, path := range files.paths {
 			c.WaitUntil("a running client reads "+path, func() bool { return files.checkFile(t.Context(), user, path) == nil || t.Failed() })
 		}
+	}
+}
+
+// Site 2 may have recorded the copies although no witness file has. They are then the only disks that it accepts.
+func TestCopiesThatStopDuringTheirAdmissionServeAgain(t *testing.T) {
+	t.Parallel()
+	for seed := range 2 * *diskSeedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{SiteCount: 2, ShardCount: 2})
+			shuffler, files, user := &diskShuffler{c, t, map[uint32][]byte{}}, &savedFiles{t: t}, dialSite(t, c, 1)
+			files.runCalls(user, "/file", time.Minute)
+			c.StopNode(2)
+			c.StopNode(3)
+			c.SetSiteDown(1, true)
+			shuffler.startNode(2, ".current")
+			shuffler.startNode(3, ".current")
+			time.Sleep(3 * time.Second)
+			c.SetSiteDown(1, false)
+			time.Sleep(time.Duration(rand.New(rand.NewPCG(seed, 2)).IntN(250)) * time.Millisecond)
+			for _, control := range []func(uint32){c.StopNode, c.StartNode} {
+				for number := uint32(1); number <= 3; number++ {
+					control(number)
+				}
+			}
+			c.WaitUntilHealthy()
+			c.WaitUntil("the file is read", func() bool { return files.checkFile(t.Context(), user, "/file") == nil || t.Failed() })
+		})
 	}
 }

@@ -2,6 +2,7 @@ package sitemap
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
@@ -38,7 +39,7 @@ func ApplyHistoryCommand(store kv.Store, encoded []byte) any {
 	case *pb.HistoryCommand_AdvanceRun:
 		return changeHistory(store, func(history *pb.SiteHistory) {
 			if history.Tick == 0 {
-				history.EarlierSites = command.EarlierSites
+				history.EarlierSites, history.IsFounded = command.EarlierSites, command.IsFounded
 			}
 			advanceHistory(history, kind.AdvanceRun)
 		})
@@ -75,7 +76,10 @@ func recordReport(store kv.Store, report *pb.SiteReport) *pb.SitePosition {
 		if !ContainsPosition(report.History, recorded) {
 			return recorded
 		}
-	} else if history := loadHistory(store); report.IsNew && (history.Tick == 0 || history.EarlierSites&(1<<report.Site) != 0) {
+	} else if own := loadHistory(store); report.History.IsFounded && own.EarlierSites&(1<<report.Site) != 0 {
+		// That site may have served in format version 1, which recorded nothing. No history contains this position.
+		return &pb.SitePosition{Tick: math.MaxUint64}
+	} else if own.Tick == 0 && (report.IsNew || report.History.IsFounded) || report.IsNew && own.EarlierSites&(1<<report.Site) != 0 {
 		return nil
 	}
 	position := GetPosition(report.History)

@@ -1,6 +1,7 @@
 package nemesis
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -24,11 +25,12 @@ const (
 	fullDiskFreeBytes = 350 << 20
 )
 
-// maintenanceFaults are injected only on request, because they need larger sites, and disk-full needs root.
+// maintenanceFaults are injected only on request, because they need larger sites, and full disks need root.
 var maintenanceFaults = []definition{
 	{"node-drain", history.FaultTolerated, 1, (*Nemesis).chooseNodes, (*Nemesis).drainNodes},
 	{"node-replace", history.FaultTolerated, 1, (*Nemesis).chooseNodes, (*Nemesis).replaceNodes},
-	{"disk-full", history.FaultDiskFull, 1, (*Nemesis).chooseNodes, (*Nemesis).fillDisks},
+	{"disk-full", history.FaultTolerated, 1, (*Nemesis).chooseNodes, (*Nemesis).fillDisks},
+	{"two-disks-full", history.FaultDiskFull, 1, (*Nemesis).chooseNodePairs, (*Nemesis).fillDisks},
 }
 
 // ListMaintenanceFaultNames returns the names of the faults that ListFaultNames omits.
@@ -70,10 +72,19 @@ func (n *Nemesis) replaceNodes(ids []string) error {
 	return n.WaitForNodes(ids, hasReplicas)
 }
 
-// fillDisks gives the nodes small empty disks, and leaves only a part of their reserves free for an outage.
-func (n *Nemesis) fillDisks(ids []string) error {
-	var disks []*sim.SmallDisk
-	err := n.changeDisks(ids, func(directory string) error {
+// chooseNodePairs returns one node of each site, and then another one of each.
+func (n *Nemesis) chooseNodePairs() []string {
+	var first, second []string
+	for _, site := range n.Sites {
+		order := n.random.Perm(len(site.Nodes))
+		first, second = append(first, site.Nodes[order[0]].ID), append(second, site.Nodes[order[1]].ID)
+	}
+	return append(first, second...)
+}
+
+// attachSmallDisks gives the nodes, which are of different sites, small empty disks.
+func (n *Nemesis) attachSmallDisks(ids []string) (disks []*sim.SmallDisk, err error) {
+	err = n.changeDisks(ids, func(directory string) error {
 		if err := os.RemoveAll(directory); err != nil {
 			return err
 		}
@@ -81,11 +92,26 @@ func (n *Nemesis) fillDisks(ids []string) error {
 		disks = append(disks, disk) // The node may use it until this process ends.
 		return err
 	})
-	if err == nil {
-		err = n.WaitForNodes(ids, hasReplicas)
-	}
 	if err != nil {
-		return err
+		return nil, err
+	}
+	return disks, n.WaitForNodes(ids, hasReplicas)
+}
+
+// fillDisks gives the nodes small disks, and leaves only a part of their reserves free for an outage.
+func (n *Nemesis) fillDisks(ids []string) (err error) {
+	var disks []*sim.SmallDisk
+	for batch := range slices.Chunk(ids, len(n.Sites)) {
+		if len(disks) > 0 {
+			if err := n.WaitUntilReplicated(context.Background()); err != nil {
+				return err
+			}
+		}
+		attached, err := n.attachSmallDisks(batch)
+		if err != nil {
+			return err
+		}
+		disks = append(disks, attached...)
 	}
 	for _, disk := range disks {
 		err = errors.Join(err, disk.FillSpace(fullDiskFreeBytes))

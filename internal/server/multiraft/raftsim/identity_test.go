@@ -198,6 +198,12 @@ func TestAbandonedDiskWithALaterIncarnationDoesNotStopARestoredSite(t *testing.T
 func TestRebuiltPeerDoesNotConfirmANodeThatMissedARestore(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 4, 1)
+		site.crashNodes(4)
+		site.startNodes(4) // Its peers record it, so the backup knows it.
+		site.loop.RunFor(3 * time.Second)
+		site.crashNodes(4)
+		site.startNodes(4)
+		site.loop.RunFor(3 * time.Second)
 		site.restoreSite(func() {}, 1, 2, 3)
 		site.startNodes(1, 2, 3)
 		site.loop.RunFor(5 * time.Second)

@@ -1,0 +1,15 @@
+# Bug 218: one full node made saves fail
+
+**Found by** the model that listed the promises, as a contradiction between two documents. The history checker excused it. In `operator/one_full_node_refuses_saves`, 26 of 40 saves gave `ENOSPC` on Linux 7.3; now none does.
+
+**Cause.** A leader refused new data while any voter was full, [to keep that node alive](full-disks.md). But a shard does not need that node.
+
+**Fix.** It refuses only if a voter is full and no majority is known to have space. So the last two running replicas are still protected, and deletions stay possible.
+File data and remote saves already needed only two nodes. `disk-full` is now a fault that excuses no error, and `two-disks-full` keeps `ENOSPC` in a checked history.
+
+Rejected: a full follower that drops appends. It would miss the deletions that free its space, and could not stand in for a second node that fails.
+
+**Cost.** Small files and metadata use up the full node's reserve, and it then exits. On a disk of 600 MiB that took between 450 and 600 MiB of files of 60 KiB; no save failed, and the longest took 160 ms.
+That node could not flush after a restart, and was rebuilt once its directory `raft` was removed. Until a full node has space, new file data has two replicas, which `status` shows. Moves to its site are still refused.
+
+**Tests.** `TestOneFullNodeCausesNoError`, `TestFullNodeIsProtectedWhileAnotherIsDown`, `TestPromisesHoldDuringMaintenance`. `TestHealthySiteSurvivesPowerLossAfterAFullDisk` no longer accepts `ENOSPC`.
