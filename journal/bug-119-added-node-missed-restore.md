@@ -16,6 +16,6 @@ in the map does not help either: the restored map is an ancestor of the abandone
 
 A restored node that reboots still obeys the added node's objection, for the same reason. It is rebuilt if its shards have leaders, and otherwise `status` names the added node.
 
-**Cost.** The operator must empty the added node. A node whose map is behind gets a newer one only after an election.
+**Cost.** The operator must empty the added node. A node whose map is behind gets a newer one only after an election, which caused [bug 124](bug-124-returning-node-never-votes.md).
 
 **Tests.** `TestAddedNodeThatMissedARestoreKeepsItsMapToItself`, and the script `operator/added_node_that_missed_restore_spreads_its_map`.

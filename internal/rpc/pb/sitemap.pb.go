@@ -604,8 +604,10 @@ type SiteUpdate struct {
 	IsServing bool `protobuf:"varint,18,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
 	// confirmation_times has, at the number of each other site, the sender's clock when that site last recorded a report of the sender itself.
 	ConfirmationTimes []int64 `protobuf:"varint,19,rep,packed,name=confirmation_times,json=confirmationTimes,proto3" json:"confirmation_times,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// map_group_incarnations has the incarnation of each node that is a member in the sender's replica of the site map group.
+	MapGroupIncarnations map[uint32]uint64 `protobuf:"bytes,20,rep,name=map_group_incarnations,json=mapGroupIncarnations,proto3" json:"map_group_incarnations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SiteUpdate) Reset() {
@@ -753,6 +755,13 @@ func (x *SiteUpdate) GetIsServing() bool {
 func (x *SiteUpdate) GetConfirmationTimes() []int64 {
 	if x != nil {
 		return x.ConfirmationTimes
+	}
+	return nil
+}
+
+func (x *SiteUpdate) GetMapGroupIncarnations() map[uint32]uint64 {
+	if x != nil {
+		return x.MapGroupIncarnations
 	}
 	return nil
 }
@@ -1493,7 +1502,7 @@ const file_sitemap_proto_rawDesc = "" +
 	"\fdrained_node\x18\x02 \x01(\rR\vdrainedNode\x12)\n" +
 	"\x10reactivated_node\x18\x03 \x01(\rR\x0freactivatedNode\x12!\n" +
 	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\x12#\n" +
-	"\rremoved_sites\x18\x05 \x01(\aR\fremovedSites\"\xd0\x05\n" +
+	"\rremoved_sites\x18\x05 \x01(\aR\fremovedSites\"\xfd\x06\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
@@ -1520,7 +1529,11 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x0fverified_run_id\x18\x11 \x01(\x06R\rverifiedRunId\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x12 \x01(\bR\tisServing\x12-\n" +
-	"\x12confirmation_times\x18\x13 \x03(\x03R\x11confirmationTimesJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0f\"\xd8\x01\n" +
+	"\x12confirmation_times\x18\x13 \x03(\x03R\x11confirmationTimes\x12b\n" +
+	"\x16map_group_incarnations\x18\x14 \x03(\v2,.roamfs.SiteUpdate.MapGroupIncarnationsEntryR\x14mapGroupIncarnations\x1aG\n" +
+	"\x19MapGroupIncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\f\x10\rJ\x04\b\x0e\x10\x0f\"\xd8\x01\n" +
 	"\rSiteAdmission\x12\x1f\n" +
 	"\vis_admitted\x18\x01 \x01(\bR\n" +
 	"isAdmitted\x12'\n" +
@@ -1604,7 +1617,7 @@ func file_sitemap_proto_rawDescGZIP() []byte {
 }
 
 var file_sitemap_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_sitemap_proto_goTypes = []any{
 	(SiteNodeState)(0),       // 0: roamfs.SiteNodeState
 	(DiskState)(0),           // 1: roamfs.DiskState
@@ -1623,7 +1636,8 @@ var file_sitemap_proto_goTypes = []any{
 	(*ReadyLearner)(nil),     // 14: roamfs.ReadyLearner
 	(*Capacity)(nil),         // 15: roamfs.Capacity
 	(*Leadership)(nil),       // 16: roamfs.Leadership
-	(*Degradation)(nil),      // 17: roamfs.Degradation
+	nil,                      // 17: roamfs.SiteUpdate.MapGroupIncarnationsEntry
+	(*Degradation)(nil),      // 18: roamfs.Degradation
 }
 var file_sitemap_proto_depIdxs = []int32{
 	3,  // 0: roamfs.SiteMap.nodes:type_name -> roamfs.SiteNode
@@ -1638,17 +1652,18 @@ var file_sitemap_proto_depIdxs = []int32{
 	9,  // 9: roamfs.SiteUpdate.history:type_name -> roamfs.SiteHistory
 	14, // 10: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
 	15, // 11: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
-	17, // 12: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
+	18, // 12: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
 	8,  // 13: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
 	1,  // 14: roamfs.SiteUpdate.disk_state:type_name -> roamfs.DiskState
-	10, // 15: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
-	9,  // 16: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
-	12, // 17: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 15: roamfs.SiteUpdate.map_group_incarnations:type_name -> roamfs.SiteUpdate.MapGroupIncarnationsEntry
+	10, // 16: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
+	9,  // 17: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
+	12, // 18: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_sitemap_proto_init() }
@@ -1668,7 +1683,7 @@ func file_sitemap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sitemap_proto_rawDesc), len(file_sitemap_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

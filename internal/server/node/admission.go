@@ -303,6 +303,17 @@ func (admission *siteAdmission) getSiteDiskState() pb.DiskState {
 	})
 }
 
+// hasAgreedMajority reports whether a majority of this node's site map agrees with it, whatever its disks are.
+func (admission *siteAdmission) hasAgreedMajority() bool {
+	peers := admission.node.announcer.getPeers()
+	return admission.findMajorityState(func(number uint32) pb.DiskState {
+		if peers[number].isAgreed || number == admission.node.number {
+			return pb.DiskState_DISK_STATE_CURRENT
+		}
+		return pb.DiskState_DISK_STATE_UNPROVEN
+	}) == pb.DiskState_DISK_STATE_CURRENT
+}
+
 // findMajorityState returns the best state that a majority has at least: of the nodes that store the site's
 // history, or of all that have a replica.
 func (admission *siteAdmission) findMajorityState(getState func(node uint32) pb.DiskState) (best pb.DiskState) {

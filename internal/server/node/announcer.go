@@ -199,8 +199,7 @@ func (announcer *announcer) applyUpdate(peer peerRecord) {
 	case isAgreed:
 		node.admission.mergePeerState(peer)
 		node.admission.mergeHistory(update.History)
-		// A rebuilt node also agrees with one that has missed a restore. The map of that one has a higher version.
-		if update.IsServing || slices.ContainsFunc(update.Leaderships, func(led *pb.Leadership) bool { return led.Group == sitemap.MapGroup }) {
+		if node.mayTakeMap(update) {
 			node.offerMap(update.Map)
 		}
 	case update.IsServing && slices.Contains(identity.LeadingNodes, update.Node):
@@ -211,6 +210,27 @@ func (announcer *announcer) applyUpdate(peer peerRecord) {
 		update = &pb.SiteUpdate{Node: update.Node, ProcessId: update.ProcessId, Sequence: update.Sequence, Degradation: update.Degradation}
 	}
 	node.watcher.SetLeaderships(update)
+}
+
+// mayTakeMap reports whether the map of an agreed peer belongs to this node's history. A rebuilt node also agrees with one
+// that has missed a restore, and the map of that one has a higher version.
+func (node *Node) mayTakeMap(update *pb.SiteUpdate) bool {
+	if update.IsServing || slices.ContainsFunc(update.Leaderships, func(led *pb.Leadership) bool { return led.Group == sitemap.MapGroup }) {
+		return true
+	}
+	// The peer's election may need this disk, which cannot vote while the voters of its old map are absent.
+	incarnation, isMember := update.MapGroupIncarnations[node.number]
+	return isMember && incarnation == node.identity.Load().Incarnation && !node.admission.isServing() && !node.admission.hasAgreedMajority()
+}
+
+func (node *Node) getMapGroupIncarnations() map[uint32]uint64 {
+	incarnations := map[uint32]uint64{}
+	if replica := node.mapReplica.Load(); replica != nil {
+		for _, member := range replica.group.GetStatus().Members {
+			incarnations[member.Node] = member.Incarnation
+		}
+	}
+	return incarnations
 }
 
 // sharesMap reports whether the node's site map is known to belong to the history of its peers.
@@ -270,7 +290,7 @@ func (announcer *announcer) sendUpdates() {
 	nodeUpdate := update.CloneVT()
 	nodeUpdate.Admission, nodeUpdate.History = node.admission.state.Load(), node.admission.history.Load()
 	nodeUpdate.VerifiedRunId, nodeUpdate.IsServing, nodeUpdate.DiskState = role.verifiedRunID, role.isServing, role.diskState
-	nodeUpdate.ConfirmationTimes = node.admission.listConfirmationTimes()
+	nodeUpdate.ConfirmationTimes, nodeUpdate.MapGroupIncarnations = node.admission.listConfirmationTimes(), node.getMapGroupIncarnations()
 	nodeUpdate.ReadyLearners, nodeUpdate.Capacity = node.learners.listReady(), node.getCapacity()
 	// Version 0 is never sent, and makes the peers send their maps.
 	nodeMap, mountMap := &pb.SiteMap{}, &pb.SiteMap{}

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -332,5 +333,33 @@ func TestDirectoryOfAnotherClusterWithTheSameNameIsRefused(t *testing.T) {
 	}
 	if err == nil || !strings.Contains(err.Error(), "belongs to another cluster") {
 		t.Errorf("error is %v, expected a refusal of the other cluster's directory", err)
+	}
+}
+
+func TestNodeThatMissedAReplacementCompletesTheMajority(t *testing.T) {
+	t.Parallel()
+	for _, isCut := range []bool{false, true} {
+		t.Run(fmt.Sprint("isCut=", isCut), func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{SiteCount: 2, ShardCount: 2})
+			files := newTestMount(c, 1).saveFiles(t, 3)
+			c.WaitUntilHealthy()
+			c.StopNode(3)
+			added := c.DeclareNode(1, true)
+			requireNoError(t, c.Admin.AddNode(t.Context(), c.GetConfig(0).GetSite(1), added))
+			c.StartNode(added.Number)
+			requireNoError(t, errors.Join(c.Admin.DrainNode(t.Context(), 1, 1, func(int) {}), c.Admin.RemoveNode(t.Context(), 1, 1)))
+			_ = c.WaitForNodeExit(1) // It reports its removal.
+			c.StopNode(2)
+			c.WaitUntil("no shard has a leader", func() bool { return len(c.Admin.GetSiteStatus(t.Context(), 1).LeaderlessShards) == 2 })
+			time.Sleep(2 * time.Second) // Nor has the site map group.
+			c.SetSiteDown(1, isCut)
+			c.StartNode(3)
+			c.WaitUntil("site 1 serves", func() bool {
+				status := c.Admin.GetSiteStatus(t.Context(), 1)
+				return status.IsReachable && status.Suspension == "" && len(status.LeaderlessShards) == 0
+			})
+			newTestMount(c, 1).verifyFiles(t, files)
+		})
 	}
 }

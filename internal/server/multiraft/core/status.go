@@ -45,8 +45,9 @@ func (status GroupStatus) ListDurableVoters() (nodes []uint32) {
 
 // Member is one replica of a group.
 type Member struct {
-	Node      uint32
-	IsLearner bool
+	Node        uint32
+	Incarnation uint64
+	IsLearner   bool
 	// The remaining fields are set only on the leader.
 	IsActive   bool // answers heartbeats
 	IsCaughtUp bool // has stored what was committed one heartbeat ago
@@ -124,7 +125,7 @@ func (local *replica) getStatus() GroupStatus {
 		VoterIDs: buildConfState(local.group.state.Membership).Voters, DurableVoterIDs: buildConfState(local.durableMembership).Voters,
 	}
 	for _, stored := range local.group.state.Membership.Members {
-		member := Member{Node: getNode(stored.ReplicaId), IsLearner: stored.IsLearner}
+		member := Member{Node: getNode(stored.ReplicaId), Incarnation: stored.Incarnation, IsLearner: stored.IsLearner}
 		if current := local.leader; current != nil {
 			member.IsActive, member.IsCaughtUp = true, true
 			if remote := current.findFollower(member.Node); remote != nil {
