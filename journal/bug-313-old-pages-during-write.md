@@ -24,12 +24,36 @@ Reading the call's length from `/proc` was rejected: it fails for untraceable ca
 
 **Tests.** `TestLargeAppendsOfTwoMountsStayWhole`, and `large_append_is_torn.py`. The stall and the limit of 256 pages have none.
 
+## A read above 1 MiB was torn (fixed)
+
+**Found by** the same tester. A read on the writer's own mount also saw the first parts of a large write.
+
+**Cause.** `fuse_direct_read_iter` takes no lock, and its requests are those of consecutive reads of 1 MiB. Those must see a write that has returned between them, and the parts of one call must not.
+
+**Fix.** Extents are immutable, so the list of slices is a snapshot that costs no copy. Each READ of 1 MiB leaves one for the thread's next READ, in the order of their arrival. If that continues it and the file has changed:
+
+| Case | Reply |
+|---|---|
+| `/proc` shows a new call, or the earlier parts are unchanged | The present bytes |
+| This part is unchanged | The present bytes, and the old snapshot stays |
+| `/proc` shows the same call | The snapshot's bytes, or `EINTR` if their extents were freed |
+| The call is unknown | `EINTR`, which is right for both: it makes a longer call short |
+
+A read that finds a large write of its own mount in progress waits for its end. If the next one has begun by then, the read takes the snapshot from before that one, so a stream cannot starve it.
+
+**Rejected.** Delaying writers until the last part: nothing marks it. Reading the whole call into memory at its first part: up to 2 GiB for each thread.
+
+**Cost.** Asynchronous reads of 1 MiB that follow each other are served in turn. A read beside its own mount's large writes takes the inode's lock once. Neither was measured. An unchanged file needs no read of `/proc`.
+
+**Tests.** `TestLargeReadsHaveOneVersion`, `TestReadPartAfterAChange` and `large_read_is_torn.py`.
+
 ## What remains
 
 | Case | State |
 |---|---|
-| A read above 1 MiB has bytes from before and after a write (`large_read_is_torn.py`) | No fix for all callers. `fuse_direct_read_iter` takes no lock, and its requests are those of consecutive reads of 1 MiB. Those must see a write that has returned between them, and the parts of one call must not. Nothing marks the last part, so a writer that waited for it could wait for good. `/proc` would tell for traceable callers; that was not built. |
-| A read on the writer's own mount sees the first parts of a large write, as on ext4 | Not tried. It could wait for the inode's lock too. |
+| A large read of two threads outside the PID namespace, through one descriptor and of one range | Their requests have thread 0 and one lock owner, so nothing tells whose part is next. |
+| A `readv` of over 256 short segments, under the default limit of pages | Not built. Each read from 256 bytes on could be such a part, so ordinary sequential reads would get `EINTR`. |
+| `stat` and mappings on the writer's own mount see the first parts of a large write, as on ext4 | Not built. The write may be waiting for that page fault. |
 | Zeros past the end | Not tried again. In the current `fs/fuse/file.c`, `fuse_splice_read` makes direct reads for a direct handle, which leaves older kernels and `--cached-reads`. No script provokes it. |
 | The old end of file during an append, and old attributes for an instant | Not tried. docs/posix.md has the step of the kernel behind each. No script provokes them. |
 | A hypervisor's pause | [lease-clock.md](lease-clock.md) argues that no system with read leases avoids it. No experiment ran: it needs control of the hypervisor. |

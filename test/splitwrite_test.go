@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/guhl-pictures/roamfs/internal/lab/history/workload"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
@@ -39,6 +42,45 @@ func TestLargeAppendsOfTwoMountsStayWhole(t *testing.T) {
 			if count := bytes.Count(content[offset:offset+length], content[offset:offset+1]); count != length {
 				t.Errorf("the record of %s at %d has %d bytes of one mount, expected %d", name, offset, count, length)
 			}
+		}
+	}
+}
+
+// TestLargeReadsHaveOneVersion overwrites a file while calls that the kernel splits read it.
+func TestLargeReadsHaveOneVersion(t *testing.T) {
+	const length, versionCount = 6 << 20, 12
+	cluster := harness.StartCluster(t, buildTopology(1, 2))
+	for _, writerMount := range []string{"vancouver-1", "vancouver-2"} {
+		reads := workload.ListAsynchronousTransfers(false, 0)
+		reads["pread"] = syscall.Pread
+		for method, read := range reads {
+			name := writerMount + method
+			writer := openTestFile(t, cluster.GetPath(writerMount, name), os.O_CREATE|os.O_WRONLY)
+			_, err := writer.Write(make([]byte, length))
+			harness.RequireNoError(t, err)
+			reader := openTestFile(t, cluster.GetPath("vancouver-1", name), os.O_RDONLY)
+			var writes errgroup.Group
+			var writtenVersion atomic.Int32
+			writes.Go(func() (err error) {
+				for version := int32(1); version <= versionCount; version++ {
+					_, writeErr := writer.WriteAt(bytes.Repeat([]byte{byte(version)}, length), 0)
+					err = errors.Join(err, writeErr)
+					writtenVersion.Store(version)
+				}
+				return err
+			})
+			for content, minVersion := make([]byte, length), int32(0); minVersion < versionCount; {
+				minVersion = writtenVersion.Load()
+				count, err := read(int(reader.Fd()), content, 0)
+				if method != "pread" && minVersion < versionCount && (errors.Is(err, syscall.EINTR) || errors.Is(err, syscall.EAGAIN)) {
+					continue
+				}
+				if sameCount := bytes.Count(content, content[:1]); err != nil || count != length || sameCount != length || int32(content[0]) < minVersion {
+					t.Fatalf("%s beside %s returned %d bytes (error %v), %d of them of version %d, expected %d of one version from %d on",
+						method, writerMount, count, err, sameCount, content[0], length, minVersion)
+				}
+			}
+			harness.RequireNoError(t, writes.Wait())
 		}
 	}
 }

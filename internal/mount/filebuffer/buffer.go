@@ -46,6 +46,8 @@ type Buffer struct {
 	// open is the extent that takes new bytes until it has openLimit of them, or nil.
 	open      *pb.Extent
 	openLimit int
+	// isOpenShared states that a Snapshot refers to the bytes of open, which must then not be overwritten.
+	isOpenShared bool
 	// size is the least size of the file.
 	size uint64
 	// mtimeNs is the time of the latest change. It is 0 exactly if the buffer is empty.
@@ -76,12 +78,12 @@ func (buffer *Buffer) Extend(size uint64, timeNs int64) {
 // with a new ID and its site.
 func (buffer *Buffer) Write(data []byte, offset uint64, timeNs int64, newExtent func() *pb.Extent) (sealed []Upload) {
 	buffer.Extend(offset+uint64(len(data)), timeNs)
-	if buffer.overwriteOpenExtent(data, offset) {
+	if !buffer.isOpenShared && buffer.overwriteOpenExtent(data, offset) {
 		return nil
 	}
 	for len(data) > 0 {
 		if buffer.open == nil {
-			buffer.open = newExtent()
+			buffer.open, buffer.isOpenShared = newExtent(), false
 			buffer.openLimit = int(min(max(offset/extentDivisor/minExtentLength, 1)*minExtentLength, fragment.MaxExtentLength))
 		}
 		length := min(len(data), buffer.openLimit-len(buffer.resident[buffer.open]))

@@ -24,16 +24,17 @@ const (
 	kindRelease requestKind = iota
 	kindWrite
 	kindPageRead
+	kindReadPart
 )
 
-// orderState tells other goroutines whether a worker may have an unfinished RELEASE, WRITE or READ of pages.
+// orderState tells other goroutines whether a worker may have an unfinished RELEASE, WRITE, READ of pages or part of a direct read.
 type orderState struct {
 	// phase is odd from before a read of the device until that has failed, has returned another
-	// request, the handler of the RELEASE or WRITE has returned, or the READ is answered.
+	// request, the handler of the RELEASE or WRITE has returned, or the READ is answered or has passed OrderRead.
 	phase atomic.Uint64
 	// nodeID is that of the request, or 0 while it is unknown. It is set after the other fields.
-	nodeID atomic.Uint64
-	kind   atomic.Uint32
+	nodeID       atomic.Uint64
+	kind, thread atomic.Uint32
 	// value is the handle of a READ of pages, and otherwise the request's unique ID.
 	value atomic.Uint64
 }
@@ -47,16 +48,18 @@ func (state *orderState) publishRequest(request *Request) {
 		kind = kindWrite
 	case OpRead:
 		input, _ := ParseInput[fuse.ReadIn](request)
-		if input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+		if input.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+			kind, value = kindPageRead, input.Fh
+		} else if kind = kindReadPart; !request.worker.device.MayBeReadPart(input) {
 			state.phase.Add(1)
 			return
 		}
-		kind, value = kindPageRead, input.Fh
 	default:
 		state.phase.Add(1)
 		return
 	}
 	state.kind.Store(uint32(kind))
+	state.thread.Store(request.Pid)
 	state.value.Store(value)
 	state.nodeID.Store(request.NodeId)
 }
@@ -88,28 +91,40 @@ func (device *Device) WaitForEmptyQueue() (isEmpty bool) {
 
 // WaitForPageReads returns once each READ of pages of nodeID that has left the kernel's queue, and whose handle isSelected, is answered.
 func (device *Device) WaitForPageReads(nodeID uint64, isSelected func(handle uint64) bool) {
-	device.waitForRequests(nodeID, kindPageRead, isSelected)
+	device.waitForInodeRequests(nodeID, kindPageRead, isSelected)
 }
 
 // WaitForReleases returns once each RELEASE of nodeID that has left the kernel's queue is handled.
 func (device *Device) WaitForReleases(nodeID uint64) {
-	device.waitForRequests(nodeID, kindRelease, func(uint64) bool { return true })
+	device.waitForInodeRequests(nodeID, kindRelease, func(uint64) bool { return true })
 }
 
 // WaitForWrites returns once each WRITE of nodeID is handled that has left the kernel's queue and has a unique ID
 // below limit. The parts of one call have increasing IDs.
 func (device *Device) WaitForWrites(nodeID, limit uint64) {
-	device.waitForRequests(nodeID, kindWrite, func(unique uint64) bool { return unique < limit })
+	device.waitForInodeRequests(nodeID, kindWrite, func(unique uint64) bool { return unique < limit })
 }
 
-func (device *Device) waitForRequests(nodeID uint64, kind requestKind, matchesValue func(uint64) bool) {
+// OrderRead calls register after each earlier READ of the same thread for which MayBeReadPart is true has passed its own call, and before the later ones do.
+func (request *Request) OrderRead(register func()) {
+	request.worker.device.waitForRequests(kindReadPart, func(state *orderState) bool {
+		return state.thread.Load() == request.Pid && state.value.Load() < request.Unique
+	})
+	if register(); request.Opcode == OpRead {
+		request.worker.order.finishRequest()
+	}
+}
+
+func (device *Device) waitForInodeRequests(nodeID uint64, kind requestKind, matchesValue func(uint64) bool) {
+	device.waitForRequests(kind, func(state *orderState) bool { return state.nodeID.Load() == nodeID && matchesValue(state.value.Load()) })
+}
+
+func (device *Device) waitForRequests(kind requestKind, matches func(*orderState) bool) {
 	device.orderStates.Range(func(key, _ any) bool {
 		state := key.(*orderState)
 		if phase := state.phase.Load(); phase%2 == 1 {
 			waitWhile(func() bool {
-				published := state.nodeID.Load()
-				isMatch := published == nodeID && requestKind(state.kind.Load()) == kind && matchesValue(state.value.Load())
-				return (published == 0 || isMatch) && state.phase.Load() == phase
+				return (state.nodeID.Load() == 0 || requestKind(state.kind.Load()) == kind && matches(state)) && state.phase.Load() == phase
 			})
 		}
 		return true

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -24,6 +25,16 @@ var WholeTransferPageCount = MaxTransferSize/os.Getpagesize() + 2*maxSegmentCoun
 
 // GetPageLimit returns the number of pages, counted for each buffer segment, above which the kernel splits a call.
 func (device *Device) GetPageLimit() int { return device.pageLimit }
+
+// GetMinPartLength returns the lowest length at which the kernel splits a call with one buffer.
+func (device *Device) GetMinPartLength() int {
+	return min(MaxTransferSize, (device.pageLimit-1)*os.Getpagesize()+1)
+}
+
+// MayBeReadPart reports whether a direct READ can reach GetMinPartLength, or follow one that has.
+func (device *Device) MayBeReadPart(input *fuse.ReadIn) bool {
+	return max(input.Offset, uint64(input.Size)) >= uint64(device.GetMinPartLength())
+}
 
 // readPageLimit returns the part of WholeTransferPageCount that the limit at path permits.
 func readPageLimit(path string) int {

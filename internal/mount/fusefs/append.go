@@ -14,6 +14,7 @@ func (fs *fileSystem) writeInOrder(request request) error {
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return fs.writeFile(request)
 	}
+	fs.endSplitRead(request)
 	fs.device.WaitForWrites(request.NodeId, request.Unique)
 	err := fs.getSplitWrite(request.id).getFailure(request, input)
 	if err == nil {

@@ -41,6 +41,7 @@ type fileSystem struct {
 	requiredChildren sync.Map
 	// splitWrites maps a file to its *splitWrite.
 	splitWrites sync.Map
+	splitReads  splitReads
 	// checkSquashedAccess is nil without root squash.
 	checkSquashedAccess AccessCheck
 }

@@ -59,6 +59,13 @@ type readerKey struct {
 	handle, lockOwner, offset uint64
 }
 
+func getReaderKey(request request, input *fuse.ReadIn, offset uint64) readerKey {
+	if request.Pid == 0 {
+		return readerKey{handle: input.Fh, lockOwner: input.LockOwner, offset: offset}
+	}
+	return readerKey{thread: request.Pid}
+}
+
 // readingThreads has the latest threads with such a request. The zero value is empty.
 type readingThreads struct {
 	once    sync.Once
@@ -99,6 +106,8 @@ func (fs *fileSystem) recordEarlierRequest(request request) {
 
 // readDirectly serves a direct READ.
 func (fs *fileSystem) readDirectly(request request, input *fuse.ReadIn, file *openFile, buffer []byte) error {
+	ctx, finishPart := fs.beginReadPart(request, input, file)
+	defer finishPart()
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
 	}
@@ -106,15 +115,11 @@ func (fs *fileSystem) readDirectly(request request, input *fuse.ReadIn, file *op
 	if err != nil {
 		return err
 	}
-	ctx, table := file.lockOptions.applyToAccess(uninterruptible), &fs.readingThreads
+	ctx, table := file.lockOptions.applyToAccess(ctx), &fs.readingThreads
 	if !fs.mappings.MayHaveMappings() && table.copyCount.Load() == 0 {
 		return file.handle.ReadVector(ctx, buffer, offset, request.Request)
 	}
-	key := readerKey{thread: request.Pid}
-	if request.Pid == 0 {
-		key = readerKey{handle: input.Fh, lockOwner: input.LockOwner, offset: input.Offset}
-	}
-	thread := table.getThread(key)
+	thread := table.getThread(getReaderKey(request, input, input.Offset))
 	earlierRequest, destination := max(thread.addRequest(request.Unique), file.openRequest), fs.findDestination(request, input)
 	if destination != nil {
 		thread.mutex.Lock()
@@ -145,20 +150,26 @@ func (fs *fileSystem) readDirectly(request request, input *fuse.ReadIn, file *op
 	}
 }
 
-// findDestination returns the part of the buffers of the thread's present call that corresponds to input, or nil.
-func (fs *fileSystem) findDestination(request request, input *fuse.ReadIn) []procfs.Segment {
+// findReadCall returns the thread's present call, if that reads the file of input from its offset or an earlier one, and the flags of its descriptor.
+func (fs *fileSystem) findReadCall(request request, input *fuse.ReadIn) (read transfer, flags uint32, isFound bool) {
 	thread := procfs.Thread(request.Pid)
 	call, err := thread.ReadSystemCall()
 	read, isTransfer := parseTransfer(call)
 	if err != nil || !isTransfer || read.isWrite || !fs.isDescriptorOf(request, read.descriptor) {
-		return nil
+		return read, 0, false
 	}
+	flags, err = read.resolvePosition(thread)
+	return read, flags, err == nil && input.Offset >= read.offset
+}
+
+// findDestination returns the part of the buffers of the thread's present call that corresponds to input, or nil.
+func (fs *fileSystem) findDestination(request request, input *fuse.ReadIn) []procfs.Segment {
 	// A call through the page cache does not wait for readingThread.mutex, and pins no destination.
-	flags, err := read.resolvePosition(thread)
-	if err != nil || input.Offset < read.offset || fragment.IsSealed(request.id) || fs.readPolicy != cacheNever && isReadOnly(flags) {
+	read, flags, isFound := fs.findReadCall(request, input)
+	if !isFound || fragment.IsSealed(request.id) || fs.readPolicy != cacheNever && isReadOnly(flags) {
 		return nil
 	}
-	return sliceSegments(fs.listSegments(thread, read), input.Offset-read.offset, uint64(input.Size))
+	return sliceSegments(fs.listSegments(procfs.Thread(request.Pid), read), input.Offset-read.offset, uint64(input.Size))
 }
 
 // sliceSegments returns length bytes of segments after the first skippedLength, or nil if there are fewer.

@@ -42,7 +42,8 @@ type fileWriter struct {
 	pending *pendingCreate
 	// generation increases when buffer is replaced, or fence or pending is cleared.
 	generation uint64
-	// uploads is guarded by mutex.
+	// uploads and partial are guarded by mutex.
+	partial partialWrite
 	uploads uploadState
 	stores  storeLease
 
@@ -204,13 +205,11 @@ func (writer *fileWriter) peekLeasedInode() *pb.Inode {
 func (writer *fileWriter) applyChange(ctx context.Context, handle *Handle, base *pb.Inode, change func(base *pb.Inode) error) error {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
-	if err := change(base); err != nil {
-		return err
-	}
-	if writer.finishWritePart(ctx); writer.buffer.IsDirty() {
+	err := writer.applyWritePart(ctx, base, change)
+	if err == nil && writer.buffer.IsDirty() {
 		writer.unsavedHandles[handle] = struct{}{}
 	}
-	return nil
+	return err
 }
 
 // prepareChange waits for space in the buffer and acquires the lease.

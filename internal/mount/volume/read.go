@@ -35,11 +35,10 @@ type readResult struct {
 func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, offset uint64, stream *prefetch.Stream, vector *blockcache.Vector) (result readResult, err error) {
 	access := getMandatoryAccess(ctx, file)
 	for attempt := 0; ; attempt++ {
-		var stored []*pb.Slice
-		err := volume.viewInode(ctx, file, session.Query{Content: true, Uncached: attempt > 0 || access != nil}, func(view session.View, buffer *filebuffer.Buffer) {
-			result.view, result.attributes = view, buildAttributes(view, buffer)
-			result.length, stored = buffer.Read(view.Inode, view.Content, output, offset)
-		})
+		read := contentRead{file: file, offset: offset, output: output}
+		read.missedAt = result.missedAt
+		err := volume.viewContent(ctx, session.Query{Content: true, Uncached: attempt > 0 || access != nil}, &read)
+		result = read.readResult
 		if err == nil && access != nil {
 			access.locks = result.view.Inode.Locks // The owner has sent them with the content.
 			err = access.checkRange(volume, pb.LockType_LOCK_TYPE_SHARED, offset, len(output))
@@ -52,14 +51,17 @@ func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, 
 			volume.blocks.ReadAhead(file, fragment.ClipSlices(result.view.Inode.Slices, result.ahead.Memory.Start, result.ahead.Memory.End), result.ahead.IsLong)
 		}
 		start := clock.Now()
-		isMiss, err := volume.blocks.Read(ctx, file, stored, output, offset, vector)
+		isMiss, err := volume.blocks.Read(ctx, file, read.stored, output, offset, vector)
 		if isMiss {
 			result.missedAt = start
 		}
 		if err == nil {
+			read.finishRead(ctx)
 			return result, nil
 		}
-		vector.Reset()
+		if vector.Reset(); read.isOutdated && attempt > 0 && (errors.Is(err, extentrpc.ErrNotFound) || errors.Is(err, extentrpc.ErrInvalid)) {
+			return readResult{}, ErrVersionChanged
+		}
 		// The extent was overwritten and freed, or has moved, since the inode was read.
 		if !errors.Is(err, extentrpc.ErrNotFound) || attempt == maxReadAttempts || waitBeforeRetry(ctx, attempt) != nil {
 			return readResult{}, volume.convertExtentError(ctx, file, err)

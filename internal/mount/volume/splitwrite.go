@@ -1,6 +1,11 @@
 package volume
 
-import "context"
+import (
+	"context"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
 
 // SplitWrite is a call whose bytes arrive in several writes. The write lease is kept until it has ended, so no other mount
 // reads or writes between them. A write without it that has a WriteHook ends it too, once that has taken effect.
@@ -67,9 +72,32 @@ func (writer *fileWriter) beginWritePart(ctx context.Context) (mayContinue bool,
 	return mayContinue, err
 }
 
-// finishWritePart follows each change of the buffer. A failed one is no end: a WriteAtEnd can be repeated as an Append. The caller holds operation.
-func (writer *fileWriter) finishWritePart(ctx context.Context) {
-	if getWriteHook(ctx) != nil && ctx.Value(splitWriteKey{}) == nil {
-		writer.split.call = nil
+// partialWrite is a SplitWrite of which a part has taken effect, with the content that precedes it, which lacks the inline bytes.
+type partialWrite struct {
+	call   SplitWrite
+	before *filebuffer.Snapshot
+}
+
+// applyWritePart runs change on base. A failure is no end of the call: a WriteAtEnd can be repeated as an Append.
+// The caller holds operation and mutex.
+func (writer *fileWriter) applyWritePart(ctx context.Context, base *pb.Inode, change func(base *pb.Inode) error) error {
+	partial := writer.partial
+	if call, _ := ctx.Value(splitWriteKey{}).(SplitWrite); call == nil {
+		partial = partialWrite{}
+	} else if call != partial.call {
+		partial = partialWrite{call, writer.buffer.TakeSnapshot(base, nil)}
 	}
+	err := change(base)
+	if err == nil && getWriteHook(ctx) != nil {
+		writer.partial, writer.split.call = partial, partial.call
+	}
+	return err
+}
+
+// getPartialWriteLocked returns the zero value if no such call is in progress.
+func (writer *fileWriter) getPartialWriteLocked() partialWrite {
+	if call := writer.partial.call; call == nil || call.HasEnded() {
+		writer.partial = partialWrite{}
+	}
+	return writer.partial
 }

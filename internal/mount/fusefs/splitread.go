@@ -1,0 +1,90 @@
+package fusefs
+
+import (
+	"context"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+// The kernel splits a large direct read, takes no lock for it, and marks no part. So each READ that reaches its limit is
+// remembered until the thread's next one, which may continue it.
+
+// maxSplitReadCount bounds splitReads.
+const maxSplitReadCount = 4096
+
+// wholeRead is uninterruptible for a direct READ that is no part of a longer call.
+var wholeRead = volume.WithReadPart(uninterruptible, nil)
+
+// splitRead is a direct READ. Its part is valid once finished is closed.
+type splitRead struct {
+	part     volume.ReadPart
+	finished chan struct{}
+	// openRequest identifies the handle.
+	openRequest, end uint64
+}
+
+// splitReads has the latest READ of each thread, if that has reached the kernel's limit. The zero value is empty.
+type splitReads struct {
+	once  sync.Once
+	reads *lru.Cache[readerKey, *splitRead]
+}
+
+func (table *splitReads) getReads() *lru.Cache[readerKey, *splitRead] {
+	table.once.Do(func() { table.reads, _ = lru.New[readerKey, *splitRead](maxSplitReadCount) }) // It fails only for a size below 1.
+	return table.reads
+}
+
+// beginReadPart returns the context for a direct READ. finish must follow.
+func (fs *fileSystem) beginReadPart(request request, input *fuse.ReadIn, file *openFile) (_ context.Context, finish func()) {
+	if !fs.device.MayBeReadPart(input) {
+		return wholeRead, func() {}
+	}
+	var previous, current *splitRead
+	request.OrderRead(func() {
+		if fragment.IsSealed(request.id) {
+			return
+		}
+		reads, key := fs.splitReads.getReads(), getReaderKey(request, input, input.Offset)
+		if previous, _ = reads.Peek(key); previous != nil {
+			if reads.Remove(key); previous.openRequest != file.openRequest || previous.end != input.Offset {
+				previous = nil
+			}
+		}
+		mayContinue := int(input.Size) >= fs.device.GetMinPartLength()
+		if previous != nil || mayContinue {
+			current = &splitRead{finished: make(chan struct{}), openRequest: file.openRequest, end: input.Offset + uint64(input.Size)}
+		}
+		if mayContinue {
+			reads.Add(getReaderKey(request, input, current.end), current)
+		}
+	})
+	if current == nil {
+		return wholeRead, func() {}
+	}
+	if previous != nil {
+		<-previous.finished
+		current.part.Previous = &previous.part
+	}
+	current.part.GetCallProgress = func() (uint64, bool) {
+		read, _, isFound := fs.findReadCall(request, input)
+		progress := input.Offset - read.offset
+		return progress, isFound && sliceSegments(fs.listSegments(procfs.Thread(request.Pid), read), progress, uint64(input.Size)) != nil
+	}
+	return volume.WithReadPart(uninterruptible, &current.part), func() {
+		current.part.Previous, current.part.GetCallProgress = nil, nil
+		close(current.finished)
+	}
+}
+
+// endSplitRead takes a request that changes a file, and so shows that its thread has sent all parts of its earlier reads.
+func (fs *fileSystem) endSplitRead(request request) {
+	if reads, key := fs.splitReads.getReads(), (readerKey{thread: request.Pid}); request.Pid != 0 && reads.Contains(key) {
+		request.OrderRead(func() { reads.Remove(key) })
+	}
+}
