@@ -28,13 +28,29 @@ Before Linux 6.16 the kernel copies a page when it queues the write-back, not wh
 
 The independent tester of the clients (a model) found that the copy failed with `EFAULT` for a mapping without `PROT_READ`. A failed copy now counts as an unknown destination.
 
-**What remains: a direct read that another file system or mount serves.** This mount gets no request for it, and no reply prevents the drop: `fuse_file_mmap` calls `invalidate_inode_pages2` unconditionally and ignores the result,
-`fuse_launder_folio` ignores an error of the write-back, and `fuse_release_user_pages` reports nothing. The write-back of a pinned page equals that of a store. Without `FOPEN_DIRECT_IO` that drop would go, but not the one of a recall.
-Only refusing all writable shared mappings ends it, and SQLite's WAL mode and `fio` need those. The reviewer measured 220 wrong pages with ext4 as the source; `read_of_other_file_system_into_mapping_is_lost.py` loses all of them, with a second mount.
-A second roamfs mount could make the copy, if it read `/proc` for every read. That was not built, since it doubles the time of small reads and leaves the other sources.
+**Reads that another mount serves.** That mount now makes the same copy. Reading `/proc` for every read would double the time of small ones, so a mount that can have writable mappings holds a shared lock on `/dev/fuse`,
+and the others test it once per direct read (`fusedev/mappinglock.go`). The lock precedes the first page, and so each pin. `read_of_other_mount_into_mapping_is_lost.py` lost all 262,144 bytes before, and none after (Linux 7.3.0-fc-v793).
 
-**Cost.** While any file of the mount that is open for reading and writing has had a page, each direct read reads `/proc`. A `pread` of 4 KiB then took 96 to 123 µs instead of 45 to 49 (three alternating runs on a loaded machine).
+**What remains: a direct read that another file system serves.** The same holds for another mount's read with an unknown destination, since that mount sees no write-backs, and for mounts with different device nodes.
+The reviewer measured 220 wrong pages with ext4 as the source; `read_of_other_file_system_into_mapping_is_lost.py` loses all of them. The mount of the mapped file can neither prevent nor notice that:
+
+- In Linux 6.12.124, `fuse_file_mmap` calls `invalidate_inode_pages2` for each direct handle and ignores the result. `invalidate_complete_folio2` keeps only a dirty page, and tests no pin or reference.
+  `fuse_launder_folio` has cleaned the page by then, and ignores the result of its write-back. The later `set_page_dirty_lock` on a page of no file reports nothing.
+- `kernel_limits_of_mappings.py` shows it on 7.3.0-fc-v793 with a minimal server that sends no notification. An AIO read into the page succeeds and is lost, whether the write-back gets 0, `EIO` or `EAGAIN`.
+  The server's READ and WRITE requests equal, byte for byte, those of a program that only stores. So any rule that reports the loss also fails that program.
+
+| Considered | |
+|---|---|
+| No `FOPEN_DIRECT_IO` | It ends the drop by `mmap`, but not that of a recall, without which the mapping is stale. |
+| Drop with `POSIX_FADV_DONTNEED`, which spares pinned pages | It spares mapped ones too, and only the unconditional drop unmaps the pages of other processes. |
+| Look at the mapping processes during each write-back | `/proc` shows no buffer of an AIO or io_uring read, and nothing of a running thread. |
+| Refuse all writable shared mappings | It ends the loss, and SQLite's WAL mode, `fio` and linkers with it. |
+
+Since [321](bug-321-stores-after-munmap.md), another mount's `stat` or read of the mapped file drops its pages too, so this loss has more triggers than before.
+
+**Cost.** While any file of any mount of the machine that is open for reading and writing has had a page, each direct read reads `/proc`. A `pread` of 4 KiB then took 96 to 123 µs instead of 45 to 49 (three alternating runs on a loaded machine).
 The replies with an unknown destination are then written one at a time, which was not measured. Such a read can get `EINTR` although its buffer is private.
+Otherwise each direct read takes one more system call.
 
-**Tests.** `TestReadIntoAMappingSurvivesADropOfItsPages`, `TestNoReadIntoAMappingIsLost`, `TestDirectReadOfACachedHandleIntoAMappingIsNotLost`, `TestReadIntoAWriteOnlyMappingSucceeds`, `TestReadsSucceedBesideMappingsThatCannotBeTheirDestination`.
+**Tests.** `TestReadIntoAMappingOfAnotherMountIsNotLost`, `TestReadIntoAMappingSurvivesADropOfItsPages`, `TestNoReadIntoAMappingIsLost`, `TestDirectReadOfACachedHandleIntoAMappingIsNotLost`, `TestReadIntoAWriteOnlyMappingSucceeds`, `TestReadsSucceedBesideMappingsThatCannotBeTheirDestination`.
 `asynchronous_read_into_mapping_is_lost.py` now repeats a read after `EINTR`.

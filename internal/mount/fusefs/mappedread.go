@@ -17,7 +17,7 @@ import (
 
 // The kernel pins the destination pages of a direct READ, and fills them at the reply. If they are those of a shared
 // mapping, a recall or any mmap(2) of that file can drop them in between, and the bytes then go to pages of no file. So the
-// mount first copies the bytes into the caller's memory itself, until it reads them back.
+// mount first copies the bytes into the caller's memory itself, until it reads them back. That covers the mappings of other mounts too.
 //
 // If the destination is unknown or that copy fails, the READ fails whenever such a drop is possible. A page is dirty when it is pinned, so a
 // write-back precedes its drop (journal/bug-302-read-into-mapping.md).
@@ -116,7 +116,7 @@ func (fs *fileSystem) readDirectly(request request, input *fuse.ReadIn, file *op
 		return err
 	}
 	ctx, table := file.lockOptions.applyToAccess(ctx), &fs.readingThreads
-	if !fs.mappings.MayHaveMappings() && table.copyCount.Load() == 0 {
+	if !fs.mappings.MayHaveMappings() && table.copyCount.Load() == 0 && !request.HasForeignMappings() {
 		return file.handle.ReadVector(ctx, buffer, offset, request.Request)
 	}
 	thread := table.getThread(getReaderKey(request, input, input.Offset))
@@ -142,7 +142,7 @@ func (fs *fileSystem) readDirectly(request request, input *fuse.ReadIn, file *op
 		request.TruncateOutput(0)
 		return err
 	case destination != nil && fs.copyToCaller(request, buffer[:length], destination) == nil,
-		destination == nil && input.Flags&executionFlag != 0:
+		destination == nil && input.Flags&executionFlag != 0, !fs.mappings.MayHaveMappings():
 		request.WriteVector([][]byte{buffer[:length]})
 		return nil
 	default:

@@ -25,15 +25,15 @@ func listPositionalReads() map[string]workload.WriteFunc {
 }
 
 // readDuringDrop reads input into a mapping of a new file whose pages are dropped before the reply, and checks the file.
-// The read may fail with EINTR only with mayFail, and is then repeated.
-func (mount *testMount) readDuringDrop(name string, read workload.WriteFunc, input *os.File, content string, mayFail bool) {
+// source has input. The read may fail with EINTR only with mayFail, and is then repeated.
+func (mount *testMount) readDuringDrop(name string, read workload.WriteFunc, source *testMount, input *os.File, content string, mayFail bool) {
 	t := mount.t
 	mount.addFile(name, strings.Repeat(".", len(content)))
 	output := mount.openFile(name, os.O_RDWR)
 	mapping := mount.mapForStores(output, len(content))
 	_, err := readMapping(mapping)
 	checkError(t, err)
-	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpRead, Duration: 200 * time.Millisecond, IsBeforeHandler: true}, func() {
+	source.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpRead, Duration: 200 * time.Millisecond, IsBeforeHandler: true}, func() {
 		count, err := read(int(input.Fd()), mapping, 0)
 		for attempt := 0; mayFail && errors.Is(err, syscall.EINTR) && attempt < 10; attempt++ {
 			count, err = read(int(input.Fd()), mapping, 0)
@@ -54,9 +54,19 @@ func TestNoReadIntoAMappingIsLost(t *testing.T) {
 		mount.addFile("input", content)
 		input := mount.openFile("input", os.O_RDONLY)
 		for name, read := range listPositionalReads() {
-			mount.readDuringDrop(name, read, input, content, name != "pread" || strings.HasSuffix(t.Name(), "hidden"))
+			mount.readDuringDrop(name, read, mount, input, content, name != "pread" || strings.HasSuffix(t.Name(), "hidden"))
 		}
 	})
+}
+
+func TestReadIntoAMappingOfAnotherMountIsNotLost(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the mount needs root to read the system call of another process")
+	}
+	t.Parallel()
+	mount, source, content := startMount(t), startMount(t, directReadsVariable+"=1"), strings.Repeat("abcd", os.Getpagesize())
+	source.addFile("input", content)
+	mount.readDuringDrop("pread", unix.Pread, source, source.openFile("input", os.O_RDONLY), content, false)
 }
 
 func TestDirectReadOfACachedHandleIntoAMappingIsNotLost(t *testing.T) {
@@ -66,7 +76,7 @@ func TestDirectReadOfACachedHandleIntoAMappingIsNotLost(t *testing.T) {
 	t.Parallel()
 	mount, content := startMount(t), strings.Repeat("abcd", os.Getpagesize())
 	mount.addFile("input", content)
-	mount.readDuringDrop("pread", unix.Pread, mount.openFile("input", os.O_RDONLY|unix.O_DIRECT), content, true)
+	mount.readDuringDrop("pread", unix.Pread, mount, mount.openFile("input", os.O_RDONLY|unix.O_DIRECT), content, true)
 }
 
 func TestReadsSucceedBesideMappingsThatCannotBeTheirDestination(t *testing.T) {

@@ -57,7 +57,8 @@ func (cache *Cache) restoreSize(file uint64) {
 			return
 		}
 		attributes, err := cache.backend.GetAttributes(context.Background(), file)
-		if err != nil || hasUsers && getLeaseExpiry(&attributes) == 0 {
+		// A recall would leave the lookup behind a READ that lacks the write lease, which must then fail (journal/bug-314-calls-fail-without-cause.md).
+		if err != nil || hasUsers && getLeaseExpiry(&attributes) == 0 || cache.lacksLeaseForStores(file) {
 			return
 		}
 		if err := cache.lowerSize(context.Background(), &attributes, 0, func() {}); !errors.Is(err, errNotCovered) {

@@ -20,12 +20,14 @@ func (cache *Cache) MayHaveStores(file uint64) (isPossible bool) {
 
 func (pages *pageState) mayHaveStores() bool { return pages.storerCount > 0 && pages.filledAt != 0 }
 
-// isUsedForStores is MayHaveStores, which is also true during the first READ.
-func (cache *Cache) isUsedForStores(file uint64) (isUsed bool) {
+// lacksLeaseForStores reports whether file has had a READ that needs the write lease, and the next one would wait for that lease.
+// It can then wait for a recall, so nothing that a recall waits for may wait for it.
+func (cache *Cache) lacksLeaseForStores(file uint64) bool {
+	var isUsed bool
 	cache.updateNode(file, func(node *node) {
 		isUsed = node.pages.mayHaveStores() || node.pages.storerCount > 0 && len(node.pages.fills) > 0
 	})
-	return isUsed
+	return isUsed && !cache.backend.RetainWriteLease(file)
 }
 
 // RecordWriteBack records that pages of file have bytes that are not saved.

@@ -1,6 +1,12 @@
 package kernelcache
 
-import "testing"
+import (
+	"context"
+	"syscall"
+	"testing"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+)
 
 func TestDiscardedStoresOfAClosedFileAreDroppedAtItsNextOpen(t *testing.T) {
 	file := openLeasedFile(100)
@@ -16,3 +22,36 @@ func TestDiscardedStoresOfAClosedFileAreDroppedAtItsNextOpen(t *testing.T) {
 }
 
 func (*leasedFile) RetainWriteLease(uint64) bool { return true }
+
+// restoredFile is a leasedFile that counts its lookups.
+type restoredFile struct {
+	*leasedFile
+	hasWriteLease bool
+	lookups       chan struct{}
+}
+
+func (file *restoredFile) RetainWriteLease(uint64) bool { return file.hasWriteLease }
+
+func (file *restoredFile) GetAttributes(context.Context, uint64) (volume.Attributes, error) {
+	return file.buildAttributes(), nil
+}
+
+func (file *restoredFile) LookUpFile(uint64, func(uint64)) (uint64, error) {
+	file.lookups <- struct{}{}
+	return 0, syscall.EHOSTUNREACH
+}
+
+func TestSizeOfAFileWithStoresIsRestoredOnlyUnderTheWriteLease(t *testing.T) {
+	for _, hasWriteLease := range []bool{false, true} {
+		file := &restoredFile{openLeasedFile(100), hasWriteLease, make(chan struct{}, 2)}
+		file.fillFirstPage(t, func() {})
+		file.cache.SetBackend(file)
+		file.cache.updateNode(file.id, func(node *node) {
+			node.pages.storerCount, node.pages.restoration.appenderCount = 1, 1
+			node.pages.size.announced, node.pages.size.markedAt = SizeMarker, getNow()
+		})
+		if file.cache.restoreSize(file.id); len(file.lookups) > 0 != hasWriteLease {
+			t.Errorf("with hasWriteLease %t there were %d lookups, expected some only with it", hasWriteLease, len(file.lookups))
+		}
+	}
+}

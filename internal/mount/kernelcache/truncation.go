@@ -235,7 +235,7 @@ func (cache *Cache) MarkAfterTruncation(file uint64) (marker uint64, isMarked bo
 }
 
 func (cache *Cache) markIfContended(file uint64) (marker uint64, isMarked bool) {
-	lacksWriteLease := cache.isUsedForStores(file) && !cache.backend.RetainWriteLease(file) // A READ can then wait for a recall.
+	lacksWriteLease := cache.lacksLeaseForStores(file)
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		isInUse := len(pages.fills) > 0 || pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)

@@ -82,7 +82,7 @@ func (file *mappedFile) recordPage(offset uint64, content []byte, dataVersion ui
 	}
 	if !file.wasFilled {
 		file.wasFilled = true
-		tracker.filledFileCount.Add(1)
+		tracker.addFilledFiles(1)
 	}
 	if file.cleanPages == nil {
 		file.cleanPages = map[uint64]cleanPage{}

@@ -28,6 +28,7 @@ type Kernel interface {
 	HasPageNotification(nodeID uint64) bool
 	IsDropUrgent(file uint64) bool
 	ForgetWriteBacks(nodeID uint64)
+	AnnounceMappings(mayExist bool)
 }
 
 // Handle is an open file. volume.Handle documents the methods.
@@ -58,6 +59,8 @@ type Tracker struct {
 	// These are sums over files.
 	pageCount, queuedBytes, filledFileCount atomic.Int64
 	isEvicting                              atomic.Bool
+	// announcementMutex orders the changes of filledFileCount with their announcements.
+	announcementMutex sync.Mutex
 }
 
 type mappedFile struct {
@@ -99,6 +102,12 @@ func (tracker *Tracker) findFile(id uint64) *mappedFile {
 // MayHaveMappings reports whether any tracked file has had a page, as the destination of a read into a mapping has.
 func (tracker *Tracker) MayHaveMappings() bool { return tracker.filledFileCount.Load() > 0 }
 
+func (tracker *Tracker) addFilledFiles(count int64) {
+	tracker.announcementMutex.Lock()
+	defer tracker.announcementMutex.Unlock()
+	tracker.kernel.AnnounceMappings(tracker.filledFileCount.Add(count) > 0)
+}
+
 // AddHandle records a handle of the file id that is open for reading and writing.
 func (tracker *Tracker) AddHandle(id uint64) {
 	tracker.mutex.Lock()
@@ -127,6 +136,6 @@ func (tracker *Tracker) RemoveHandle(id uint64, handle Handle) {
 	tracker.pageCount.Add(-int64(len(file.cleanPages)))
 	file.cleanPages = nil
 	if file.isRemoved = true; file.wasFilled {
-		tracker.filledFileCount.Add(-1)
+		tracker.addFilledFiles(-1)
 	}
 }

@@ -46,6 +46,8 @@ func (*testFile) IsDropUrgent(uint64) bool { return true }
 
 func (*testFile) ForgetWriteBacks(uint64) {}
 
+func (*testFile) AnnounceMappings(bool) {}
+
 func (file *testFile) HasPageNotification(uint64) bool { return file.hasNotification.Load() }
 
 func (file *testFile) DropPages(uint64) {

@@ -1,30 +1,26 @@
 """Bytes that a direct read of another file system delivers into a shared mapping are lost if the file is mapped again meanwhile.
 
-The mount of the mapped file gets no request for that read. A second mount stands in for a slow disk with O_DIRECT.
+No mount of roamfs gets a request for that read. A minimal FUSE server stands in for a slow disk with O_DIRECT.
 
 With --control, the file is mapped again after the read has ended.
 """
 import concurrent.futures
 import mmap
 import os
-import time
 
+from minimal_fuse_common import mount_minimal_file_system
 from mount_common import read_file, report_result, run_main, write_file
 
-LENGTH = 1 << 18
+LENGTH = 1 << 16
 
 
 def check_read(simulation, is_control):
-    input_path, output_path = f"{simulation.mounts['east-2']}/held/input", f"{simulation.mounts['east-1']}/output"
-    os.mkdir(f"{simulation.mounts['west-1']}/held")
-    write_file(f"{simulation.mounts['west-1']}/held/input", b"n" * LENGTH)
-    simulation.run_roamfs("hold", f"{simulation.mounts['west-1']}/held", "--at", "west")
+    output_path = f"{simulation.mounts['east-1']}/output"
     write_file(output_path, b"o" * LENGTH)
-    with open(output_path, "r+b") as output, mmap.mmap(output.fileno(), LENGTH) as mapping, open(input_path, "rb") as source:
-        mapping.read()
-        write_file(f"{simulation.mounts['west-1']}/held/input", b"n" * LENGTH)  # The read must cross the link.
+    with (mount_minimal_file_system(b"n" * LENGTH, read_delay=3) as (input_path, _, log), open(input_path, "rb") as source,
+          open(output_path, "r+b") as output, mmap.mmap(output.fileno(), LENGTH) as mapping):
         read = concurrent.futures.ThreadPoolExecutor(1).submit(os.preadv, source.fileno(), [mapping], 0)
-        time.sleep(0.1)
+        log.recv()  # The pages are pinned.
         if is_control:
             read.result()
         mmap.mmap(output.fileno(), LENGTH).close()
@@ -33,4 +29,4 @@ def check_read(simulation, is_control):
     report_result(f"bytes of the read among {LENGTH}", read_file(output_path).count(b"n"), LENGTH)
 
 
-run_main(check_read, round_trip="300ms")
+run_main(check_read)
