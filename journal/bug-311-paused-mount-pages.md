@@ -13,12 +13,21 @@ The mount takes that queue before it serves any later request, and before a drop
 | The watchdog fails the write-backs | It discards stores that survive a pause. |
 | The watchdog puts the other requests back | `FUSE_NOTIFY_RESEND` also repeats those that the mount is executing. |
 
+**Requests that the mount had received.** A write-back that it had not answered kept its page: `sendfile` served old bytes in 10 of 48 files (`paused_mount_keeps_pages_under_write_back.py`, Linux 7.3.0-fc-v793), and in none after this fix.
+A reply to a READ that it had computed was written after the pause. A pause takes effect when `read` returns, so the mount cannot publish a request in time. It now reads with `readv`, and the kernel puts the first 80 bytes into shared memory (`fusedev/receipts.go`).
+
+- The watchdog has the mount's descriptors of the device, and answers each write-back that it finds there. It first queues a reference to it, so that the mount applies its stores in order with the relayed ones.
+- The reply to a READ of pages takes its unique ID from that memory. The watchdog changes the ID, the kernel rejects the reply, and the mount handles the request again.
+
 **What remains.**
 
-- Mount and watchdog both stopped or killed: `frozen_mount_and_watchdog_serve_stale_pages.py`. `filemap_map_pages` and `filemap_splice_read` use a cached page without a call into FUSE, a page has no timeout, and `fuse_abort_conn` drops none.
-  Only a notification does, which needs a running process with the device. The owner could instead let a lease that covers pages never expire. One dead workstation would then block the writers of each file that it had open, and a cut those of the other side, for good.
-- A write-back or READ that the mount has received, and not answered, before its pause. Only its own descriptor accepts the reply, and the watchdog cannot know what the mount has done with it. `sendfile` can serve that page, and the size stays if it is the last one.
+- Mount and watchdog both stopped or killed: `frozen_mount_and_watchdog_serve_stale_pages.py`. No fix exists that keeps files writable after a machine's crash:
+  - In Linux 6.12.124, `filemap_map_pages` uses a cached page without a call into FUSE, a page has no timeout, and `fuse_abort_conn` drops none. `kernel_limits_of_mappings.py` shows that on 7.3.0-fc-v793 with a minimal server:
+    with attribute timeouts of 0 and `AUTO_INVAL_DATA`, a new page fault gets the cached byte after `SIGSTOP` and after `SIGKILL`.
+  - Only a notification or another process's call drops a page. A timed write by io_uring is no way out, since its workers stop in `get_signal` with their process. A third process can be stopped like the second.
+  - So the other mounts would have to wait for this one, which they cannot tell from a crashed or cut-off machine. Each library that a dead workstation had mapped would stay unwritable for good.
+- If the last page of a file is being read when only the mount is paused, the watchdog cannot drop it, and so leaves the size. `sendfile` then finds the old end of file. A fix would have to prove that the cancelled READ is what blocks the drop; it was not tried.
 
-**Cost.** A request that the watchdog has read cannot be interrupted until the mount resumes. Each request of the mount reads two words of shared memory. Not measured.
+**Cost.** A request that the watchdog has read cannot be interrupted until the mount resumes. Each request of the mount reads two words of shared memory, and has the kernel pin one more page. In three alternating runs on a loaded machine, `BenchmarkSequentialRequests` took 29.8 to 35.4 µs instead of 26.3 to 34.6.
 
-**Tests.** `TestWatchdogDropsDirtyPagesOfAPausedMountAndKeepsTheirStores`, and `paused_mount_serves_stale_dirty_pages.py`.
+**Tests.** `TestWatchdogAnswersAWriteBackThatThePausedMountHasReceived`, `TestWatchdogCancelsTheReplyThatThePausedMountHasComputed`, `TestWatchdogDropsDirtyPagesOfAPausedMountAndKeepsTheirStores`, and `paused_mount_serves_stale_dirty_pages.py`.

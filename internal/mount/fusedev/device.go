@@ -52,6 +52,7 @@ type Device struct {
 	descriptor int
 	// clones are further descriptors of the connection. Each has its own lock in the kernel.
 	clones     []int
+	cloneFiles []*os.File
 	mountPoint string
 	// major and minor are the device number of the mount.
 	major, minor int
@@ -127,21 +128,32 @@ func (device *Device) initializeConnection(options Options) error {
 	return device.openClones()
 }
 
-func (device *Device) openClones() error {
-	for range cloneCount + 1 {
-		clone, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+func (device *Device) openClone() (int, error) {
+	clone, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open %s: %w", devicePath, err)
+	}
+	if err := unix.IoctlSetPointerInt(clone, ioctlClone, device.descriptor); err != nil {
+		return 0, errors.Join(fmt.Errorf("FUSE_DEV_IOC_CLONE: %w", err), unix.Close(clone))
+	}
+	return clone, nil
+}
+
+func (device *Device) openClones() (err error) {
+	for range cloneCount {
+		clone, err := device.openClone()
 		if err != nil {
-			return fmt.Errorf("open %s: %w", devicePath, err)
+			return err
 		}
-		device.clones = append(device.clones, clone)
-		if err := unix.IoctlSetPointerInt(clone, ioctlClone, device.descriptor); err != nil {
-			return fmt.Errorf("FUSE_DEV_IOC_CLONE: %w", err)
+		// It is still blocking, as in Mount.
+		device.clones, device.cloneFiles = append(device.clones, clone), append(device.cloneFiles, os.NewFile(uintptr(clone), devicePath))
+		if err := unix.SetNonblock(clone, true); err != nil {
+			return os.NewSyscallError("fcntl", err)
 		}
 	}
-	relayClone := device.clones[cloneCount]
-	device.clones = device.clones[:cloneCount]
-	relay, err := newRelay(relayClone)
-	device.relay, device.relayDescriptor = relay, relayClone
+	if device.relayDescriptor, err = device.openClone(); err == nil {
+		device.relay, err = newRelay(device.relayDescriptor)
+	}
 	return err
 }
 
@@ -165,8 +177,8 @@ func (device *Device) Unmount() error {
 // Close ends the connection, after which the kernel fails requests with ENOTCONN. Serve must have returned.
 func (device *Device) Close() error {
 	err := device.file.Close()
-	for _, clone := range device.clones {
-		err = errors.Join(err, unix.Close(clone))
+	for _, clone := range device.cloneFiles[:len(device.clones)] {
+		err = errors.Join(err, clone.Close())
 	}
 	if device.clones != nil && device.relay != nil {
 		err = errors.Join(err, device.relay.closeFiles())

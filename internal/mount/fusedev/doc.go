@@ -5,7 +5,7 @@
 //
 // Invariants:
 //   - A handler may block. However many do, another goroutine reads the device.
-//   - Receiving a request and writing its reply take no exclusive lock and allocate nothing, except in writebacks.go.
+//   - Receiving a request and writing its reply take no contended lock and allocate nothing, except in writebacks.go.
 //   - Interrupts affect only requests that their handler has detached.
 package fusedev
 

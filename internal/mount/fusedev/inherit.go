@@ -10,7 +10,7 @@ import (
 )
 
 // GetFile returns the first descriptor of the connection, for a process that uses InheritDevice. The connection lasts
-// while that process has it. Serve reads from other descriptors, so its unanswered requests end when its own process does.
+// while that process has it. Serve reads from other descriptors, whose unanswered requests end with its process and Relay.CloseClones.
 func (device *Device) GetFile() *os.File { return device.file }
 
 // InheritDevice returns a Device for notifications, ResendRequests and FailRequests. descriptor is from GetFile.

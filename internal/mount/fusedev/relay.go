@@ -26,8 +26,12 @@ const (
 	relayExcluded
 )
 
-// relayHeader is the first page of the queue. The requests follow it without gaps, and keep their offsets.
+// relayHeader is the start of the queue. The requests follow it without gaps, and keep their offsets.
 type relayHeader struct {
+	// Only the first receiptCount of receipts have been used.
+	receipts     [maxReceiptCount]receipt
+	receiptCount atomic.Uint32
+
 	owner atomic.Uint32
 	// replyLength is the first field of the reply that excludes the relay. The kernel reads it from here, and rejects the reply if it is 0.
 	replyLength atomic.Uint32
@@ -37,20 +41,27 @@ type relayHeader struct {
 	length atomic.Int64
 }
 
+const relayHeaderSize = int64(unsafe.Sizeof(relayHeader{}))
+
 // Relay is one process's end of the queue.
 type Relay struct {
 	// device is a descriptor of the connection that only the relaying process reads. event counts its requests.
 	device, queue, event *os.File
 	header               *relayHeader
 
+	// These belong to the relaying process. referencedUniques has the latest reference to each receipt.
+	cloneDescriptors  []int
+	referencedUniques map[uint64]uint64
+
 	// These belong to the serving process. mutex is held while requests are taken.
 	mutex       sync.Mutex
 	takenLength atomic.Int64
 	server      *server
+	receivers   receiverPool
 }
 
-// RelayFileCount is the length of the result of Relay.ListFiles.
-const RelayFileCount = 3
+// relayFileCount counts the files of a Relay itself.
+const relayFileCount = 3
 
 // newRelay takes over deviceClone. The header stays mapped for the life of the process.
 func newRelay(deviceClone int) (*Relay, error) {
@@ -59,19 +70,28 @@ func newRelay(deviceClone int) (*Relay, error) {
 		return nil, errors.Join(os.NewSyscallError("memfd_create", err), unix.Close(deviceClone))
 	}
 	event, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
-	if err = errors.Join(os.NewSyscallError("eventfd", err), os.NewSyscallError("ftruncate", unix.Ftruncate(queue, int64(os.Getpagesize())))); err != nil {
+	if err = errors.Join(os.NewSyscallError("eventfd", err), os.NewSyscallError("ftruncate", unix.Ftruncate(queue, relayHeaderSize))); err != nil {
 		return nil, errors.Join(err, unix.Close(deviceClone), unix.Close(queue))
 	}
-	return InheritRelay([RelayFileCount]int{deviceClone, queue, event})
+	return openRelay([]int{deviceClone, queue, event})
 }
 
-// InheritRelay returns the Relay whose ListFiles have these descriptors.
-func InheritRelay(descriptors [RelayFileCount]int) (*Relay, error) {
+// InheritRelay returns the Relay of the Device whose ListRelayFiles have consecutive descriptors from firstDescriptor.
+func InheritRelay(firstDescriptor int) (*Relay, error) {
+	descriptors := make([]int, relayFileCount+cloneCount)
+	for index := range descriptors {
+		descriptors[index] = firstDescriptor + index
+	}
+	return openRelay(descriptors)
+}
+
+func openRelay(descriptors []int) (*Relay, error) {
 	relay := &Relay{queue: os.NewFile(uintptr(descriptors[1]), "relay queue"), event: os.NewFile(uintptr(descriptors[2]), "relay event")}
+	relay.cloneDescriptors, relay.referencedUniques = descriptors[relayFileCount:], map[uint64]uint64{}
 	// NewFile adds a descriptor that does not block to the runtime's epoll set, which each request would then wake.
 	blockingErr := unix.SetNonblock(descriptors[0], false)
 	relay.device = os.NewFile(uintptr(descriptors[0]), devicePath)
-	mapping, err := unix.Mmap(descriptors[1], 0, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapping, err := unix.Mmap(descriptors[1], 0, int(relayHeaderSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err = errors.Join(blockingErr, unix.SetNonblock(descriptors[0], true), os.NewSyscallError("mmap", err)); err != nil {
 		return nil, errors.Join(err, relay.closeFiles())
 	}
@@ -82,8 +102,17 @@ func InheritRelay(descriptors [RelayFileCount]int) (*Relay, error) {
 // GetRelay returns the serving process's end of the queue.
 func (device *Device) GetRelay() *Relay { return device.relay }
 
-// ListFiles returns the files that the relaying process must inherit.
-func (relay *Relay) ListFiles() []*os.File { return []*os.File{relay.device, relay.queue, relay.event} }
+// ListRelayFiles returns the files that the relaying process must inherit.
+func (device *Device) ListRelayFiles() []*os.File {
+	return append([]*os.File{device.relay.device, device.relay.queue, device.relay.event}, device.cloneFiles...)
+}
+
+// CloseClones lets the requests that the serving process has received end with it. No RelayRequests may be in progress or follow.
+func (relay *Relay) CloseClones() {
+	for _, descriptor := range relay.cloneDescriptors {
+		_ = unix.Close(descriptor) // The device reports no failure.
+	}
+}
 
 func (relay *Relay) closeFiles() error {
 	return errors.Join(relay.device.Close(), relay.queue.Close(), relay.event.Close())
@@ -114,25 +143,37 @@ func (relay *Relay) relayRequest(descriptor int, message []byte) (isFound bool) 
 	defer relay.header.owner.Store(relayIdle)
 	length, err := unix.Read(descriptor, message)
 	if err != nil {
+		relay.answerReceivedWriteBacks()
 		return false
 	}
 	request := new(Request)
 	request.setInput(message[:length])
+	if relay.appendMessage(request.input) != nil {
+		// It fails if the request has ended.
+		_, _ = unix.Write(descriptor, getBytes(&fuse.OutHeader{Length: uint32(outHeaderSize), Status: -int32(unix.EIO), Unique: request.Unique}))
+	} else if isWriteBack(request) {
+		_, data := ParseInput[fuse.WriteIn](request)
+		answerWriteBack(descriptor, request.Unique, uint32(len(data)))
+	}
+	return true
+}
+
+func (relay *Relay) appendMessage(message []byte) error {
+	if _, err := relay.queue.WriteAt(message, relayHeaderSize+relay.header.length.Load()); err != nil {
+		return err
+	}
+	relay.header.length.Add(int64(len(message)))
+	_, _ = relay.event.Write(binary.NativeEndian.AppendUint64(nil, 1)) // It fails only if the counter overflows.
+	return nil
+}
+
+func answerWriteBack(descriptor int, unique uint64, size uint32) {
 	reply := struct {
 		fuse.OutHeader
 		fuse.WriteOut
-	}{OutHeader: fuse.OutHeader{Length: uint32(outHeaderSize), Status: -int32(unix.EIO), Unique: request.Unique}}
-	if _, err := relay.queue.WriteAt(request.input, int64(os.Getpagesize())+relay.header.length.Load()); err == nil {
-		relay.header.length.Add(int64(length))
-		_, _ = relay.event.Write(binary.NativeEndian.AppendUint64(nil, 1)) // It fails only if the counter overflows.
-		if !isWriteBack(request) {
-			return true
-		}
-		_, data := ParseInput[fuse.WriteIn](request)
-		reply.Length, reply.Status, reply.Size = uint32(unsafe.Sizeof(reply)), 0, uint32(len(data))
-	}
-	_, _ = unix.Write(descriptor, getBytes(&reply)[:reply.Length]) // It fails if the request has ended.
-	return true
+	}{fuse.OutHeader{Unique: unique}, fuse.WriteOut{Size: size}}
+	reply.Length = uint32(unsafe.Sizeof(reply))
+	_, _ = unix.Write(descriptor, getBytes(&reply)) // It fails if the request has ended.
 }
 
 // cancelReply returns once the kernel has copied the reply that excluded the relay, or never will. No thread is paused inside that system call.
@@ -183,12 +224,12 @@ func (relay *Relay) takeRequests() {
 		}
 	}
 	const punchMode = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
-	_ = unix.Fallocate(int(relay.queue.Fd()), punchMode, int64(os.Getpagesize()), relay.takenLength.Load()) // A failure only keeps the memory.
+	_ = unix.Fallocate(int(relay.queue.Fd()), punchMode, relayHeaderSize, relay.takenLength.Load()) // A failure only keeps the memory.
 }
 
 // takeRequest requires mutex.
 func (relay *Relay) takeRequest() error {
-	server, offset := relay.server, int64(os.Getpagesize())+relay.takenLength.Load()
+	server, offset := relay.server, relayHeaderSize+relay.takenLength.Load()
 	var header fuse.InHeader
 	if _, err := relay.queue.ReadAt(getBytes(&header), offset); err != nil {
 		return err
@@ -201,7 +242,10 @@ func (relay *Relay) takeRequest() error {
 	taker := &worker{server: server}
 	request := &taker.request
 	*request = Request{descriptor: int(relay.device.Fd()), worker: taker, output: make([]byte, outHeaderSize)}
-	request.setInput(message)
+	if request.setInput(message); request.Opcode == opReference {
+		relay.takeReference(request)
+		return nil
+	}
 	if server.device.writeBacks.recordRequest(request); mayBeBackground(request.Opcode) {
 		server.device.background.received.Add(1)
 	}
@@ -217,6 +261,11 @@ func (relay *Relay) takeRequest() error {
 	server.goroutines.Go(func() {
 		defer server.device.orderStates.Delete(&taker.order)
 		defer taker.stopReading()
+		if isPageRead(request) {
+			taker.receiver = relay.acquireReceiver()
+			defer relay.releaseReceiver(taker.receiver)
+			copy(getBytes(&taker.receiver.start), message)
+		}
 		taker.dispatchRequest()
 	})
 	return nil

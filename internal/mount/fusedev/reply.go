@@ -19,7 +19,13 @@ func (worker *worker) writeReply(errno syscall.Errno, parts [][]byte) {
 	header := (*fuse.OutHeader)(unsafe.Pointer(&request.output[0]))
 	*header = fuse.OutHeader{Status: -int32(errno), Unique: request.Unique}
 	worker.iovecs = worker.iovecs[:0]
-	worker.appendPart(header, request.output[:outHeaderSize])
+	isCancellable := isPageRead(request)
+	if isCancellable {
+		worker.appendPart(header, request.output[:unsafe.Offsetof(header.Unique)])
+		worker.appendPart(header, getBytes(&worker.receiver.start.unique))
+	} else {
+		worker.appendPart(header, request.output[:outHeaderSize])
+	}
 	for _, part := range parts {
 		worker.appendPart(header, part)
 	}
@@ -29,6 +35,7 @@ func (worker *worker) writeReply(errno syscall.Errno, parts [][]byte) {
 	}
 	if _, _, errno := unix.Syscall(unix.SYS_WRITEV, uintptr(request.descriptor), uintptr(unsafe.Pointer(&worker.iovecs[0])), uintptr(len(worker.iovecs))); errno != 0 {
 		worker.checkReply(errno)
+		request.isCancelled = isCancellable && worker.receiver.start.unique.Swap(request.Unique) != request.Unique
 	}
 	clear(worker.iovecs)
 	if !isSmall {

@@ -35,8 +35,10 @@ type Request struct {
 	output []byte
 	// isAnswered states that the reply is written or left to Detach.
 	isAnswered bool
-	deadline   time.Time
-	onLate     func()
+	// isCancelled states that the relay has made the kernel reject that reply. isQueuing states that RecordQueued is due.
+	isCancelled, isQueuing bool
+	deadline               time.Time
+	onLate                 func()
 }
 
 type inputBuffer [inputBufferSize]byte

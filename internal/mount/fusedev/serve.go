@@ -64,6 +64,8 @@ type server struct {
 type worker struct {
 	*server
 	request Request
+	// receiver is nil for a relayed request, unless that is a READ into the page cache.
+	receiver *receiver
 	// backlog counts the consecutive requests that needed no wait.
 	backlog               int
 	lastWait, averageWait time.Duration
@@ -115,11 +117,10 @@ func (server *server) addReader() {
 	server.workerCount.Add(1)
 	server.goroutines.Go(func() {
 		defer server.workerCount.Add(-1)
-		started := &worker{server: server}
-		started.request = Request{
-			descriptor: server.device.clones[uint32(server.startCount.Add(1))%cloneCount],
-			worker:     started, output: make([]byte, outHeaderSize, smallReplySize),
-		}
+		started, cloneIndex := &worker{server: server, receiver: server.device.relay.acquireReceiver()}, uint32(server.startCount.Add(1))%cloneCount
+		defer server.device.relay.releaseReceiver(started.receiver)
+		started.receiver.cloneIndex.Store(uint64(cloneIndex))
+		started.request = Request{descriptor: server.device.clones[cloneIndex], worker: started, output: make([]byte, outHeaderSize, smallReplySize)}
 		started.serveRequests()
 	})
 }
@@ -156,15 +157,25 @@ func (worker *worker) serveRequest(request *Request) {
 	if mayBeBackground(request.Opcode) {
 		defer worker.device.background.answered.Add(1)
 	}
-	request.output, request.isAnswered, request.onLate = request.output[:outHeaderSize], false, nil
-	if worker.workerCount.Load() > maxBufferCount {
+	if request.Opcode == OpRead { // Its reply makes the kernel queue the RELEASE of a closed handle.
+		defer worker.order.finishRequest()
+	}
+	for worker.answerRequest(request); request.isCancelled; {
+		worker.answerRequest(request)
+	}
+}
+
+func (worker *worker) answerRequest(request *Request) {
+	request.output, request.isAnswered, request.isCancelled, request.onLate = request.output[:outHeaderSize], false, false, nil
+	handle := worker.handle
+	if isWriteBack(request) { // The kernel limits their number, and takeReference may be using the buffer.
+		handle = worker.handleWriteBack
+	} else if worker.workerCount.Load() > maxBufferCount {
 		request.releaseInputBuffer()
 	}
 	worker.stopReading()
-	errno := worker.handle(request)
-	if request.Opcode == OpRead { // Its reply makes the kernel queue the RELEASE of a closed handle.
-		defer worker.order.finishRequest()
-	} else {
+	errno := handle(request)
+	if request.Opcode != OpRead {
 		worker.order.finishRequest()
 	}
 	if errno != 0 {
@@ -261,14 +272,12 @@ func (worker *worker) tryRead() bool {
 	if worker.ctx.Err() != nil {
 		return false
 	}
-	buffer := worker.request.getInputBuffer()
 	writeBacks := &worker.device.writeBacks
 	writeBacks.readLock.RLock()
 	defer writeBacks.readLock.RUnlock()
 	worker.order.phase.Add(1)
-	length, err := unix.Read(worker.request.descriptor, buffer)
+	err := worker.receiver.readRequest(&worker.request)
 	if err == nil {
-		worker.request.input = buffer[:length]
 		if writeBacks.recordRequest(&worker.request); mayBeBackground(worker.request.Opcode) {
 			worker.device.background.received.Add(1)
 		}

@@ -61,10 +61,9 @@ func (fs *fileSystem) writeFile(request request) error {
 	fusedev.NewOutput[fuse.WriteOut](request.Request).Size = uint32(len(data))
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 { // The kernel writes back pages of a shared mapping.
 		fs.cache.RecordWriteBack(request.id)
-		if request.IsAnswered() {
-			fs.mappings.QueuePages(request.id, handle, data, input.Offset)
-		} else {
-			fs.mappings.WritePages(request.id, handle, data, input.Offset)
+		wait := fs.mappings.QueuePages(request.id, handle, data, input.Offset)
+		if request.RecordQueued(); !request.IsAnswered() {
+			wait()
 		}
 		return nil
 	}

@@ -65,11 +65,15 @@ func (mount *testMount) pauseDaemon(t *testing.T) (resume func()) {
 	checkError(t, mount.process.Signal(syscall.SIGSTOP))
 	resume = sync.OnceFunc(func() { _ = mount.process.Signal(syscall.SIGCONT) }) // The test may have killed it.
 	t.Cleanup(resume)
+	mount.waitUntilPaused(t)
+	return resume
+}
+
+func (mount *testMount) waitUntilPaused(t *testing.T) {
 	waitUntil(t, "the daemon is paused", func() bool {
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", mount.process.Pid))
 		return strings.Contains(string(status), "\nState:\tT")
 	})
-	return resume
 }
 
 // mapWithLastPage returns a mapping of a new file that ends with "aaa" and padding. Only its last pages are resident.
@@ -227,4 +231,76 @@ func TestWatchdogCancelsTheReplyThatExcludesIt(t *testing.T) {
 		}
 	})
 	waitUntil(t, "the dirty page is dropped", func() bool { return !isResident(t, mapping) })
+}
+
+func TestWatchdogAnswersAWriteBackThatThePausedMountHasReceived(t *testing.T) {
+	for _, isBeforeHandler := range []bool{true, false} { // The test is not parallel, since each child process writes the dirty page back.
+		mount := startMount(t, directReadsVariable+"=1")
+		mount.addFile("file", "old")
+		file := mount.openFile("file", os.O_RDWR)
+		mapping := mount.mapForStores(file, 3)
+		mapping[0] = 'S'
+		mount.callDaemon("DelayReply", ReplyDelay{Opcode: fusedev.OpWrite, Duration: 5 * time.Second, IsBeforeHandler: isBeforeHandler})
+		checkError(t, unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE))
+		mount.callDaemon("WaitUntilDelayed", false)
+		resume := mount.pauseDaemon(t)
+		func() {
+			defer resume()
+			waitUntil(t, "the page is dropped and the size is the marker", func() bool { return !isResident(t, mapping) && hasMarker(t, file) })
+		}()
+		data, err := readMapping(mapping)
+		expectBytes(t, "the mapping", data, err, "Sld")
+		checkError(t, file.Sync())
+		mount.expectContent("file", "Sld")
+	}
+}
+
+// PauseBeforeNextReply stops the daemon before its reply to the next READ, and then changes the start of "file" without a recall.
+// It returns whether the following READ is the same request.
+func (daemon *Daemon) PauseBeforeNextReply(content string, isRepeated *bool) error {
+	uniques := make(chan uint64, 2)
+	daemon.nextReadHandler.Store(new(fusedev.Handler(func(request *fusedev.Request) syscall.Errno {
+		uniques <- request.Unique
+		errno := daemon.fs.serveRequest(request)
+		daemon.nextReadHandler.Store(new(fusedev.Handler(func(request *fusedev.Request) syscall.Errno {
+			uniques <- request.Unique
+			return daemon.fs.serveRequest(request)
+		})))
+		// A failure of either leaves the old content.
+		_ = unix.Tgkill(os.Getpid(), unix.Gettid(), unix.SIGSTOP)
+		_ = daemon.WriteFile(RemoteWrite{Name: "file", Data: []byte(content), Size: 1 << 20, IsExpired: true}, nil)
+		return errno
+	})))
+	daemon.isDelayed <- struct{}{}
+	first := <-uniques
+	select {
+	case second := <-uniques:
+		*isRepeated = second == first
+	case <-time.After(time.Minute):
+	}
+	return nil
+}
+
+func TestWatchdogCancelsTheReplyThatThePausedMountHasComputed(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	file, mapping := mount.mapWithLastPage(t)
+	var isRepeated bool
+	pause := mount.client.Go("Daemon.PauseBeforeNextReply", "new", &isRepeated, nil)
+	mount.callDaemon("WaitUntilDelayed", false)
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		data, err := readWithSendfile(file, 3, 0)
+		expectBytes(t, "sendfile", data, err, "new")
+	})
+	func() {
+		defer func() { checkError(t, mount.process.Signal(syscall.SIGCONT)) }()
+		mount.waitUntilPaused(t)
+		time.Sleep(3 * memoryLeaseDuration) // The end of an earlier lease may have dropped the page.
+		waitUntil(t, "the last page is dropped", func() bool { return !isResident(t, mapping) })
+	}()
+	reader.Wait()
+	if checkError(t, (<-pause.Done).Error); !isRepeated {
+		t.Error("the kernel took the reply from before the pause, expected the mount to handle that request again")
+	}
 }

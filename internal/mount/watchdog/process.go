@@ -34,7 +34,7 @@ func RunIfRequested() {
 		return
 	}
 	memory, err := mapSharedMemory(os.NewFile(tableDescriptor, "watchdog table"))
-	relay, relayErr := fusedev.InheritRelay([fusedev.RelayFileCount]int{firstRelayDescriptor, firstRelayDescriptor + 1, firstRelayDescriptor + 2})
+	relay, relayErr := fusedev.InheritRelay(firstRelayDescriptor)
 	if err = cmp.Or(err, relayErr); err != nil {
 		fmt.Fprintf(os.Stderr, "%s is only for the process that \"roamfs mount\" starts: %v\n", startArgument, err)
 		os.Exit(1)
@@ -48,7 +48,7 @@ func runWatchdog(memory *sharedMemory, device *fusedev.Device, relay *fusedev.Re
 	signal.Notify(stop, stopSignal)
 	signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGPIPE) // A service manager signals both processes.
 	fmt.Print(readyLine)
-	watcher := &watcher{memory: memory, dropper: newDropper(device), relayRequests: relay.RelayRequests}
+	watcher := &watcher{memory: memory, dropper: newDropper(device), relayRequests: relay.RelayRequests, cancelPageReads: relay.CancelPageReads}
 	for !watcher.isStopping.Load() {
 		nextDeadline := watcher.claimSlots(clock.Now())
 		select {
@@ -59,6 +59,9 @@ func runWatchdog(memory *sharedMemory, device *fusedev.Device, relay *fusedev.Re
 	}
 	// Each request must end: a READ keeps its pages locked, and a dirty page is written back before it is dropped.
 	go device.FailRequests()
+	watcher.relayMutex.Lock()
+	relay.CloseClones()
+	watcher.relayMutex.Unlock()
 	device.ResendRequests()
 	watcher.claimSlots(math.MaxInt64)
 	watcher.revocations.Wait()
@@ -76,6 +79,8 @@ type watcher struct {
 	// relayRequests is fusedev.Relay.RelayRequests. relayMutex is held during it.
 	relayRequests func(isNeeded func() bool)
 	relayMutex    sync.Mutex
+	// cancelPageReads is fusedev.Relay.CancelPageReads.
+	cancelPageReads func(nodeID uint64)
 }
 
 // claimSlots starts to revoke the files whose deadline is not after now, and returns the earliest other deadline.
@@ -105,6 +110,7 @@ func (watcher *watcher) answerWriteBacks(isBlocked func() bool) {
 // waits for a short reply which the mount process has computed and not written.
 func (watcher *watcher) revokeFile(slot *sharedSlot, deadline clock.Instant) {
 	nodeID, marker := slot.nodeID.Load(), watcher.memory.sizeMarker
+	watcher.cancelPageReads(nodeID)
 	var isDropped atomic.Bool
 	watcher.revocations.Go(func() {
 		defer isDropped.Store(true)

@@ -94,7 +94,7 @@ func (supervisor *Supervisor) superviseProcess(started chan<- error) {
 func (supervisor *Supervisor) runProcess(onReady func()) error {
 	command := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{os.Args[0], startArgument, supervisor.mountPoint}, Dir: "/", Env: append(os.Environ(), "GOMAXPROCS=2"),
-		ExtraFiles: append([]*os.File{supervisor.device.GetFile(), supervisor.Table.file}, supervisor.device.GetRelay().ListFiles()...),
+		ExtraFiles: append([]*os.File{supervisor.device.GetFile(), supervisor.Table.file}, supervisor.device.ListRelayFiles()...),
 		// A terminal's Ctrl-Z and a signal to the process group must not pause it.
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: stopSignal},
 	}

@@ -71,7 +71,7 @@ func runWithArmedFile(t *testing.T, test func(*testing.T, *Table, *Slot, *watche
 			kernel.isLocked[page] = false
 		}
 		table.Arm(slot, testNodeID, testExpiry)
-		watcher := &watcher{memory: table.memory, dropper: newDropper(kernel)}
+		watcher := &watcher{memory: table.memory, dropper: newDropper(kernel), cancelPageReads: func(uint64) {}}
 		test(t, table, slot, watcher, kernel)
 		watcher.revocations.Wait()
 	})

@@ -36,13 +36,8 @@ type applyAttempt struct {
 	err     error
 }
 
-// WritePages takes the write-back of data at offset. It returns when the stores are applied, refused or
+// QueuePages takes the write-back of data at offset. wait returns when the stores are applied, refused or
 // lost, or as soon as an urgent notification may be waiting for it.
-func (tracker *Tracker) WritePages(id uint64, handle Handle, data []byte, offset uint64) {
-	tracker.QueuePages(id, handle, data, offset)()
-}
-
-// QueuePages is WritePages, of which it returns the wait.
 func (tracker *Tracker) QueuePages(id uint64, handle Handle, data []byte, offset uint64) (wait func()) {
 	file := tracker.findFile(id)
 	patch := file.buildPatch(data, offset)

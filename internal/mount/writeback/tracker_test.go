@@ -93,7 +93,7 @@ func (file *testFile) fillPages() []byte {
 func (file *testFile) storeFirstByte(value byte) {
 	pages := file.fillPages()
 	pages[0] = value
-	file.WritePages(fileID, file, pages, 0)
+	file.QueuePages(fileID, file, pages, 0)()
 }
 
 func (file *testFile) expectState(t *testing.T, prefix string, loss error) {
@@ -116,7 +116,7 @@ func TestWriteBackChangesOnlyStoredBytes(t *testing.T) {
 					file.content[offset] = round + 1
 				}
 			}
-			file.WritePages(fileID, file, pages, 0)
+			file.QueuePages(fileID, file, pages, 0)()
 			if !bytes.Equal(file.content, expected) || file.loss != nil {
 				t.Fatalf("round %d left other bytes than expected, with the loss %v", round, file.loss)
 			}
@@ -216,7 +216,7 @@ func TestStoreIntoAPageAboveTheLimitSurvivesAnotherMountsWrite(t *testing.T) {
 		pages := file.fillPages()
 		synctest.Wait()
 		pages[0], file.content[1] = 'S', 'W'
-		file.WritePages(fileID, file, pages[:pageSize], 0)
+		file.QueuePages(fileID, file, pages[:pageSize], 0)()
 		file.expectState(t, "SW..", nil)
 		time.Sleep(file.dropDuration)
 	})
