@@ -1,5 +1,7 @@
 package filebuffer
 
+import "github.com/guhl-pictures/roamfs/internal/base/clock"
+
 import "bytes"
 
 // Patch is the stores of a memory mapping into one range of a file. It is immutable.
@@ -9,6 +11,8 @@ type Patch struct {
 	Before, After []byte
 	// DataVersion is the oldest that the file had when a page of the range was filled, or 0 if that is unknown.
 	DataVersion uint64
+	// FilledAt precedes that fill.
+	FilledAt clock.Instant
 }
 
 // GetEnd returns the file offset that follows the patch.

@@ -46,6 +46,7 @@ type Handle interface {
 	Append(ctx context.Context, data []byte) (uint64, error)
 	ApplyPatches(ctx context.Context, listPatches func() []filebuffer.Patch) error
 	ReportLostStores(cause error)
+	RecordRefusedStores()
 	Extend(ctx context.Context, size uint64) error
 	Seek(ctx context.Context, offset uint64, whence int) (uint64, error)
 	Sync(ctx context.Context) error

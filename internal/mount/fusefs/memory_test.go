@@ -324,6 +324,8 @@ func (file *memoryFile) Sync(context.Context) error {
 func (*memoryFile) Flush(context.Context, uint64) error { return nil }
 func (*memoryFile) Release(context.Context) error       { return nil }
 
+func (*memoryFile) RecordRefusedStores() {}
+
 func (*memoryFile) CheckLockOwner(uint64) error { return nil }
 
 // SetLock behaves as if another mount held the lock.

@@ -156,7 +156,9 @@ func (fs *fileSystem) flushFile(request request) error {
 	fs.recordEarlierRequest(request)
 	var err error
 	if file.kind.MayStore {
-		err = fs.mappings.WaitForStores(request.id)
+		if err = fs.mappings.WaitForStores(request.id); err != nil {
+			file.handle.RecordRefusedStores()
+		}
 	}
 	return cmp.Or(file.handle.Flush(uninterruptible, input.LockOwner), err)
 }

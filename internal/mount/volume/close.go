@@ -77,6 +77,7 @@ func (volume *Volume) checkOpen() error {
 func (handle *Handle) reportFailure() error {
 	err := handle.getFailure()
 	if err != nil {
+		handle.hasReportedFailure.Store(true)
 		handle.volume.unreportedLosses.Delete(handle)
 	}
 	return err

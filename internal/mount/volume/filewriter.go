@@ -287,7 +287,7 @@ func (writer *fileWriter) discardBuffer(cause error) {
 		}
 	}
 	if writer.lastMappableHandle != 0 && cause != nil {
-		writer.state.recordStoreLoss(cause, writer.lastMappableHandle)
+		writer.volume.recordStoreLoss(writer.state, cause, writer.lastMappableHandle)
 	}
 	if len(writer.unsavedHandles) > 0 {
 		writer.volume.logger.Error("discarded unsaved writes", "path", writer.formatPath(), "error", cause)

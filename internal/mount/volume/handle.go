@@ -31,7 +31,9 @@ type Handle struct {
 	isReleased atomic.Bool
 	// hasRefusedClose states that the latest close has left unsaved writes in the buffer, so a later Sync must tell their outcome.
 	hasRefusedClose atomic.Bool
-	openedAt        clock.Instant
+	// hasReportedFailure states that a Sync or a Flush has returned a loss.
+	hasReportedFailure atomic.Bool
+	openedAt           clock.Instant
 	// number is the file's handleCount after the open.
 	number uint64
 	// lockLoss is set for good once a lock that the handle relies on is lost. lockLossCount is the
@@ -137,6 +139,9 @@ func (handle *Handle) Sync(context.Context) error {
 	if writer := handle.state.fileWriter.Load(); writer != nil {
 		err = writer.runCommit(commitAndKeep)
 	}
+	if err == nil {
+		handle.state.hasRefusedStores.Store(false)
+	}
 	if !session.IsOutcomeUnknown(err) && handle.volume.lostWrites.reportLoss(handle.state.id, handle.openedAt) {
 		err = cmp.Or(err, errLostAfterClose)
 		handle.volume.forgetLossesAfterClose(handle.state.id)
@@ -178,7 +183,11 @@ func (handle *Handle) Release(context.Context) error {
 		return syscall.EBADF
 	}
 	handle.volume.prefetcher.ObserveClose(&handle.stream, handle.opened)
+	hasReportedFailure := handle.hasReportedFailure.Load() // No application gets the result of this call.
 	err := handle.saveWrites()
+	if !hasReportedFailure && handle.getStoreFailure() != nil { // A mapping has outlived the last close.
+		handle.volume.lostWrites.recordLoss(handle.state.id)
+	}
 	_ = handle.volume.releaseLocks(handle.state, func(_ lockOwner, holder *Handle) bool { return holder == handle })
 	handle.closeState()
 	return cmp.Or(err, handle.getLockFailure())

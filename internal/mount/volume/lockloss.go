@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -29,6 +30,8 @@ type confirmedLocks struct {
 	version uint64
 	// generation increases when locks becomes empty.
 	generation uint64
+	// unlockedAt is the start of the latest request that may have released or weakened one of locks.
+	unlockedAt clock.Instant
 	// dependents has the handles that rely on each owner's locks.
 	dependents map[lockDependent]struct{}
 	// lossCount numbers the losses, and lostOwners has the latest one of each fcntl(2) owner.
@@ -72,6 +75,9 @@ func (confirmed *confirmedLocks) beginRequest(lock *pb.Lock) lockCondition {
 	confirmed.mutex.Lock()
 	defer confirmed.mutex.Unlock()
 	condition := lockCondition{isRequired: len(confirmed.locks) > 0, isExclusive: true}
+	if lock.Type != pb.LockType_LOCK_TYPE_EXCLUSIVE && confirmed.hasOwnerLocked(getLockOwner(lock)) {
+		confirmed.unlockedAt = clock.Now()
+	}
 	if lock.Type == pb.LockType_LOCK_TYPE_UNLOCK {
 		if confirmed.locks = state.ReplaceLocks(confirmed.locks, lock); len(confirmed.locks) == 0 {
 			confirmed.generation++
@@ -157,6 +163,16 @@ func (file *inodeState) getLockLossCount() uint64 {
 	table.confirmed.mutex.Lock()
 	defer table.confirmed.mutex.Unlock()
 	return table.confirmed.lossCount
+}
+
+func (file *inodeState) getUnlockTime() clock.Instant {
+	table := file.locks.Load()
+	if table == nil {
+		return 0
+	}
+	table.confirmed.mutex.Lock()
+	defer table.confirmed.mutex.Unlock()
+	return table.confirmed.unlockedAt
 }
 
 // sendUnderLocks sends an update of file that takes effect only if this mount's locks on it are intact.

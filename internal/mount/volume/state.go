@@ -28,6 +28,8 @@ type inodeState struct {
 	// storerCount counts those that are also open for reading, and so can back a writable mapping. storerCaller has opened the latest.
 	storerCount  atomic.Int32
 	storerCaller atomic.Pointer[pb.Credentials]
+	// hasRefusedStores states that no Sync has told the outcome of the stores for which a close was refused.
+	hasRefusedStores atomic.Bool
 
 	// handleCount counts all handles that have been created, and so numbers them from 1.
 	handleCount atomic.Uint64

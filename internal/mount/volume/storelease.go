@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -15,7 +16,10 @@ import (
 // other mounts. So the pages that can receive stores exist only under the write lease, and its release writes them back
 // first. See journal/bug-321-stores-after-munmap.md.
 
-var errStoresOvertaken = fmt.Errorf("another mount has changed the file since the stores' pages were filled: %w", syscall.EIO)
+var (
+	errStoresOvertaken = fmt.Errorf("another mount has changed the file since the stores' pages were filled: %w", syscall.EIO)
+	errStoresUnlocked  = fmt.Errorf("a lock and the write lease have both ended since the stores' pages were filled: %w", syscall.EIO)
+)
 
 // storeLease is the part of a fileWriter that concerns mappings. writeLease.mutex guards all but releaseMutex.
 type storeLease struct {
@@ -25,20 +29,27 @@ type storeLease struct {
 	mappedFence, closedFence uint64
 	// Only this mount has changed the file from the data version firstOwnVersion to lastOwnVersion.
 	firstOwnVersion, lastOwnVersion uint64
+	// acquiredAt is when the latest lease was granted.
+	acquiredAt clock.Instant
 }
 
 // recordAcquisition takes the data version that came with a write lease.
 func (stores *storeLease) recordAcquisition(dataVersion uint64) {
-	if dataVersion != stores.lastOwnVersion {
+	if stores.acquiredAt = clock.Now(); dataVersion != stores.lastOwnVersion {
 		stores.firstOwnVersion, stores.lastOwnVersion = dataVersion, dataVersion
 	}
 }
 
-// checkPatches fails if a fence has let another mount write after the stores of patches, which would then undo that write.
-func (stores *storeLease) checkPatches(patches []filebuffer.Patch) error {
+// checkPatches fails if a fence has let another mount write after the stores of patches, which would then undo that write. It
+// also fails if the fence may have let the next holder of a lock, which this mount released at unlockedAt, read the file without them.
+func (stores *storeLease) checkPatches(patches []filebuffer.Patch, unlockedAt clock.Instant) error {
 	for _, patch := range patches {
-		if patch.DataVersion != 0 && patch.DataVersion < stores.firstOwnVersion {
+		switch {
+		case patch.DataVersion == 0:
+		case patch.DataVersion < stores.firstOwnVersion:
 			return errStoresOvertaken
+		case patch.FilledAt < min(stores.acquiredAt, unlockedAt):
+			return errStoresUnlocked
 		}
 	}
 	return nil

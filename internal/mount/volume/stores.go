@@ -37,7 +37,7 @@ func (handle *Handle) ApplyPatches(ctx context.Context, listPatches func() []fil
 			if !isBuffered || writer.Fence != fence {
 				return errLeaseChanged
 			}
-			if err := cmp.Or(handle.checkStoreLocks(), writer.stores.checkPatches(patches)); err != nil {
+			if err := cmp.Or(handle.checkStoreLocks(), writer.stores.checkPatches(patches, handle.state.getUnlockTime())); err != nil {
 				return err
 			}
 			isApplied = true
@@ -81,8 +81,11 @@ func (handle *Handle) readPatchedRanges(ctx context.Context, patches []filebuffe
 // reading and writing. The kernel does not tell through which of them a page was mapped.
 func (handle *Handle) ReportLostStores(cause error) {
 	handle.volume.logger.Error("discarded stores into a shared mapping", "path", handle.volume.session.FormatPath(handle.state.id), "error", cause)
-	handle.state.recordStoreLoss(cause, handle.state.handleCount.Load())
+	handle.volume.recordStoreLoss(handle.state, cause, handle.state.handleCount.Load())
 }
+
+// RecordRefusedStores precedes the Flush of a close that stores have made fail with EHOSTUNREACH. A later Sync then tells their outcome.
+func (handle *Handle) RecordRefusedStores() { handle.state.hasRefusedStores.Store(true) }
 
 // storeLoss fails the handles whose number is at most lastHandle. A handle that was opened after the lost stores cannot have made them.
 type storeLoss struct {
@@ -90,7 +93,10 @@ type storeLoss struct {
 	lastHandle uint64
 }
 
-func (state *inodeState) recordStoreLoss(cause error, lastHandle uint64) {
+func (volume *Volume) recordStoreLoss(state *inodeState, cause error, lastHandle uint64) {
+	if state.hasRefusedStores.Swap(false) {
+		volume.lostWrites.recordLoss(state.id)
+	}
 	if GetErrno(cause) == syscall.EHOSTUNREACH { // That errno promises a retry.
 		cause = fmt.Errorf("%w: %w", syscall.EIO, cause)
 	}

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
@@ -134,4 +135,47 @@ func TestStoresUnderAFencedLeaseAreAppliedUnlessAnotherMountHasWritten(t *testin
 	}
 	near.requireContent(handles["read"].GetFile(), []byte("Swn bytes"))
 	near.requireContent(handles["written"].GetFile(), []byte("other"))
+}
+
+func TestStoresUnderAReleasedLockDoNotOutliveAFence(t *testing.T) {
+	const exclusive = pb.LockType_LOCK_TYPE_EXCLUSIVE
+	cluster, near, far := startTwoSites(t)
+	ctx, handle := t.Context(), far.createDirtyFile(cluster, "file", []byte("old"))
+	file := handle.GetFile()
+	requireErrno(t, errors.Join(handle.Sync(ctx), handle.SetLock(ctx, newByteLock(1, 0, exclusive), false), far.AcquireWriteLease(ctx, file)), 0)
+	patch := filebuffer.Patch{Before: []byte("o"), After: []byte("S"), FilledAt: clock.Now()}
+	patch.DataVersion = far.inspectInode(file).DataVersion
+	requireErrno(t, handle.SetLock(ctx, newByteLock(1, 0, pb.LockType_LOCK_TYPE_UNLOCK), false), 0)
+	cluster.GetLink(1, 2).SetDown(true)
+	requireErrno(t, near.openFile(file, syscall.O_RDWR).SetLock(ctx, newByteLock(1, 0, exclusive), true), 0)
+	near.requireContent(file, []byte("old"))
+	cluster.GetLink(1, 2).SetDown(false)
+	var err error
+	cluster.WaitUntil("the owner is reachable", func() bool {
+		err = handle.ApplyPatches(ctx, buildPatchLister(patch))
+		return !errors.Is(err, syscall.EHOSTUNREACH)
+	})
+	requireErrno(t, err, syscall.EIO)
+	patch.FilledAt = clock.Now()
+	requireErrno(t, handle.ApplyPatches(ctx, buildPatchLister(patch)), 0)
+}
+
+func TestSyncReportsStoresWhoseLossNoCloseHasReported(t *testing.T) {
+	_, near, _ := startTwoSites(t)
+	ctx := t.Context()
+	for name, expected := range map[string]syscall.Errno{"refused close": syscall.EIO, "earlier close": syscall.EIO, "later close": 0} {
+		handle := near.createFile(fragment.RootID, name, []byte("old"))
+		requireErrno(t, handle.Flush(ctx, 0), 0)
+		if name == "refused close" {
+			handle.RecordRefusedStores()
+		}
+		if handle.ReportLostStores(syscall.EHOSTUNREACH); name == "later close" {
+			requireErrno(t, handle.Flush(ctx, 0), syscall.EIO)
+		}
+		if name != "refused close" {
+			requireErrno(t, handle.Release(ctx), syscall.EIO)
+		}
+		requireErrno(t, near.openFile(handle.GetFile(), syscall.O_RDWR).Sync(ctx), expected)
+		requireErrno(t, near.openFile(handle.GetFile(), syscall.O_RDWR).Sync(ctx), 0)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
@@ -18,10 +19,16 @@ var (
 	zeroPage = make([]byte, pageSize)
 )
 
-// cleanPage is the content of a page before its stores, and the file's data version at its fill.
+// cleanPage is the content of a page before its stores.
 type cleanPage struct {
-	content     []byte
+	content []byte
+	origin  pageOrigin
+}
+
+// pageOrigin is the file's data version at a fill, and a time before that fill.
+type pageOrigin struct {
 	dataVersion uint64
+	filledAt    clock.Instant
 }
 
 // ReadFunc is volume.Handle.Read.
@@ -35,9 +42,10 @@ func (tracker *Tracker) WrapRead(id uint64, read ReadFunc) ReadFunc {
 	}
 	return func(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error) {
 		file.waitForLimits()
+		startedAt := clock.Now()
 		length, attributes, err := file.readPages(ctx, read, buffer, offset)
 		for start := 0; err == nil && start+pageSize <= len(buffer); start += pageSize {
-			file.recordPage(offset+uint64(start), buffer[start:start+pageSize], attributes.DataVersion)
+			file.recordPage(offset+uint64(start), buffer[start:start+pageSize], pageOrigin{attributes.DataVersion, startedAt})
 		}
 		return length, attributes, err
 	}
@@ -70,7 +78,7 @@ func (file *mappedFile) readPages(ctx context.Context, read ReadFunc, buffer []b
 }
 
 // recordPage records the content of the clean page at offset.
-func (file *mappedFile) recordPage(offset uint64, content []byte, dataVersion uint64) {
+func (file *mappedFile) recordPage(offset uint64, content []byte, origin pageOrigin) {
 	tracker, kept := file.tracker, zeroPage
 	if !bytes.Equal(content, zeroPage) {
 		kept = bytes.Clone(content)
@@ -88,7 +96,7 @@ func (file *mappedFile) recordPage(offset uint64, content []byte, dataVersion ui
 		file.cleanPages = map[uint64]cleanPage{}
 	}
 	previousCount := len(file.cleanPages)
-	file.cleanPages[offset] = cleanPage{kept, dataVersion}
+	file.cleanPages[offset] = cleanPage{kept, origin}
 	if tracker.pageCount.Add(int64(len(file.cleanPages)-previousCount)) > int64(tracker.limits.PageCount) && !tracker.isEvicting.Swap(true) {
 		go tracker.evictLargestFile()
 	}
@@ -138,19 +146,21 @@ func (file *mappedFile) replaceEvictedPage(offset uint64, content []byte) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	if page, isFound := file.evictedPages[offset]; isFound {
-		file.evictedPages[offset] = cleanPage{bytes.Clone(content), page.dataVersion}
+		file.evictedPages[offset] = cleanPage{bytes.Clone(content), page.origin}
 	}
 }
 
 // buildPatch returns the stores in data, which starts at a page. Its After is empty if there are none.
 func (file *mappedFile) buildPatch(data []byte, offset uint64) filebuffer.Patch {
 	before, page := make([]byte, len(data)), make([]byte, pageSize)
-	var dataVersion uint64
+	var oldest pageOrigin
 	for start := 0; start < len(data); start += pageSize {
 		recorded, isEvicted := file.getCleanPage(offset + uint64(start))
 		clean, dirty := recorded.content, data[start:min(start+pageSize, len(data))]
-		if recorded.dataVersion != 0 && (dataVersion == 0 || recorded.dataVersion < dataVersion) {
-			dataVersion = recorded.dataVersion
+		if origin := recorded.origin; oldest.dataVersion == 0 {
+			oldest = origin
+		} else if origin.dataVersion != 0 {
+			oldest = pageOrigin{min(oldest.dataVersion, origin.dataVersion), min(oldest.filledAt, origin.filledAt)}
 		}
 		if clean == nil { // All its bytes count as stored.
 			clean = make([]byte, pageSize)
@@ -163,7 +173,7 @@ func (file *mappedFile) buildPatch(data []byte, offset uint64) filebuffer.Patch 
 		if copy(page, dirty); isEvicted {
 			file.replaceEvictedPage(offset+uint64(start), page)
 		} else {
-			file.recordPage(offset+uint64(start), page, recorded.dataVersion)
+			file.recordPage(offset+uint64(start), page, recorded.origin)
 		}
 	}
 	start, end := 0, len(data)
@@ -173,5 +183,8 @@ func (file *mappedFile) buildPatch(data []byte, offset uint64) filebuffer.Patch 
 	for start < end && data[end-1] == before[end-1] {
 		end--
 	}
-	return filebuffer.Patch{Offset: offset + uint64(start), Before: bytes.Clone(before[start:end]), After: bytes.Clone(data[start:end]), DataVersion: dataVersion}
+	return filebuffer.Patch{
+		Offset: offset + uint64(start), Before: bytes.Clone(before[start:end]), After: bytes.Clone(data[start:end]),
+		DataVersion: oldest.dataVersion, FilledAt: oldest.filledAt,
+	}
 }
