@@ -151,6 +151,11 @@ func TestHealthySiteSurvivesPowerLossAfterEachNodeFault(t *testing.T) {
 		harness.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".backup", directory)))
 		test.runActions("start")
 	})
+	test.runRound("remedy for a damaged database", func() {
+		test.runActions("kill")
+		harness.RequireNoError(t, os.RemoveAll(directory+"/raft"))
+		test.runActions("start")
+	})
 	test.runRound("damaged file data", func() {
 		paths, _ := filepath.Glob(directory + "/extents/segments/*") // The pattern is valid.
 		for _, path := range paths {

@@ -218,9 +218,10 @@ func (node *Node) mayTakeMap(update *pb.SiteUpdate) bool {
 	if update.IsServing || slices.ContainsFunc(update.Leaderships, func(led *pb.Leadership) bool { return led.Group == sitemap.MapGroup }) {
 		return true
 	}
-	// The peer's election may need this disk, which cannot vote while the voters of its old map are absent.
+	// The peer's election may need this disk, which cannot vote while the voters or sites of its old map are absent.
 	incarnation, isMember := update.MapGroupIncarnations[node.number]
-	return isMember && incarnation == node.identity.Load().Incarnation && !node.admission.isServing() && !node.admission.hasAgreedMajority()
+	return isMember && incarnation == node.identity.Load().Incarnation && !node.admission.isServing() &&
+		(update.Admission.GetIsAdmitted() || !node.admission.hasAgreedMajority())
 }
 
 func (node *Node) getMapGroupIncarnations() map[uint32]uint64 {

@@ -351,15 +351,32 @@ func TestNodeThatMissedAReplacementCompletesTheMajority(t *testing.T) {
 			requireNoError(t, errors.Join(c.Admin.DrainNode(t.Context(), 1, 1, func(int) {}), c.Admin.RemoveNode(t.Context(), 1, 1)))
 			_ = c.WaitForNodeExit(1) // It reports its removal.
 			c.StopNode(2)
-			c.WaitUntil("no shard has a leader", func() bool { return len(c.Admin.GetSiteStatus(t.Context(), 1).LeaderlessShards) == 2 })
-			time.Sleep(2 * time.Second) // Nor has the site map group.
 			c.SetSiteDown(1, isCut)
-			c.StartNode(3)
-			c.WaitUntil("site 1 serves", func() bool {
-				status := c.Admin.GetSiteStatus(t.Context(), 1)
-				return status.IsReachable && status.Suspension == "" && len(status.LeaderlessShards) == 0
-			})
+			restoreMajority(t, c)
 			newTestMount(c, 1).verifyFiles(t, files)
 		})
 	}
+}
+
+func TestRebootedNodeThatMissedASiteRemovalCompletesTheMajority(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{SiteCount: 2, ShardCount: 2})
+	c.WaitUntilHealthy()
+	for number := uint32(3); number <= 6; number++ {
+		c.StopNode(number)
+	}
+	requireNoError(t, errors.Join(rebootMachine(c.GetDataDirectory(3)), c.Admin.RemoveSites(t.Context(), 1<<2)))
+	c.StopNode(2)
+	restoreMajority(t, c)
+}
+
+// restoreMajority starts node 3 once site 1 has no leader, and waits until that site serves.
+func restoreMajority(t *testing.T, c *testcluster.Cluster) {
+	c.WaitUntil("no shard has a leader", func() bool { return len(c.Admin.GetSiteStatus(t.Context(), 1).LeaderlessShards) == 2 })
+	time.Sleep(2 * time.Second) // Nor has the site map group.
+	c.StartNode(3)
+	c.WaitUntil("site 1 serves", func() bool {
+		status := c.Admin.GetSiteStatus(t.Context(), 1)
+		return status.IsReachable && status.Suspension == "" && len(status.LeaderlessShards) == 0
+	})
 }

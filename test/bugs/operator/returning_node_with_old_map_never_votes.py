@@ -3,6 +3,7 @@
 
 tokyo-3 is down while tokyo-1 is replaced by tokyo-4. tokyo-2 then fails for good, and tokyo-3 returns. tokyo-3 and tokyo-4 are
 two of the three voters of each group, so the site must serve again (docs/operations.md, "Losing a node").
+--site-loss removes london instead of tokyo-1, and tokyo-3 loses its witness file, which docs/backup.md equates with a reboot.
 --new-cluster-file gives tokyo-3 the file that lists tokyo-4. --one-site omits london, and passes.
 --control lets tokyo-3 run once between the replacement and the failure of tokyo-2.
 """
@@ -28,17 +29,21 @@ def check_return(cluster: Cluster) -> None:
     write_file(cluster.start_mount("workstation", "tokyo") / "file", content)
     cluster.stop_mount("workstation")
     cluster.stop_nodes("tokyo-3")
-    cluster.run_admin_command("node", "add", "tokyo-4", "--site", "tokyo", "--address", cluster.allocate_addresses(1))
-    cluster.start_nodes("tokyo-4")
-    cluster.run_admin_command("node", "drain", "tokyo-1")
-    cluster.run_admin_command("node", "remove", "tokyo-1")
-    cluster.nodes.pop("tokyo-1").wait(30)
+    if "--site-loss" in sys.argv:
+        cluster.destroy_site("london")
+        (cluster.admin_directory / "certs/tokyo-3.pem.witness").unlink()
+    else:
+        cluster.run_admin_command("node", "add", "tokyo-4", "--site", "tokyo", "--address", cluster.allocate_addresses(1))
+        cluster.start_nodes("tokyo-4")
+        cluster.run_admin_command("node", "drain", "tokyo-1")
+        cluster.run_admin_command("node", "remove", "tokyo-1")
+        cluster.nodes.pop("tokyo-1").wait(30)
     if IS_CONTROL:
         cluster.start_nodes("tokyo-3")
         cluster.wait_until_healthy()
         cluster.stop_nodes("tokyo-3")
     cluster.stop_nodes("tokyo-2", signal_number=signal.SIGKILL)
-    time.sleep(3)  # tokyo-4 gives up its leaderships.
+    time.sleep(3)  # The remaining node gives up its leaderships.
     if "--new-cluster-file" in sys.argv:
         cluster.install_cluster_file("tokyo-3")
     cluster.start_nodes("tokyo-3")

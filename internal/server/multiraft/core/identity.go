@@ -95,11 +95,15 @@ func (node *Node) isServing() bool {
 		slices.ContainsFunc(node.groups, func(group *Group) bool { return group.GetLeader() != 0 })
 }
 
-func (node *Node) runIdentityTimer() {
-	own := &node.identity
-	if !own.hasServed && node.isServing() {
+func (node *Node) updateHasServed() {
+	if own := &node.identity; !own.hasServed && node.isServing() {
 		own.hasServed, own.disk.IsSuspect = true, false
 	}
+}
+
+func (node *Node) runIdentityTimer() {
+	own := &node.identity
+	node.updateHasServed()
 	switch {
 	case own.phase == phaseRenewing:
 		return

@@ -176,6 +176,7 @@ func (current *leader) hasMajorityWithout(excluded *peer) bool {
 }
 
 func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAccepted bool) {
+	node.updateHasServed() // It may have begun to serve since the last timer.
 	own, verdict := &node.identity, envelope.Verdict
 	isOvertaken := (!isAccepted || verdict.IsOutdated) && clock.Instant(verdict.RequestTime) <= remote.agreedTime
 	if verdict.RunId != own.runID || own.phase == phaseRenewing || isOvertaken {

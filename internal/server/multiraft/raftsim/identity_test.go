@@ -2,6 +2,7 @@ package raftsim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -217,6 +218,24 @@ func TestRebuiltPeerDoesNotConfirmANodeThatMissedARestore(t *testing.T) {
 		site.loop.RunFor(5 * time.Second)
 		if site.GetMachine(4).Process.Raft.GetStatus().IsVerified {
 			t.Fatal("the abandoned disk of node 4 is confirmed")
+		}
+	})
+}
+
+func TestSiteThatHasJustServedIgnoresAnUnknownNodeThatMissedItsRestore(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 4, 1)
+		site.restoreSite(func() {}, 1, 2, 3)
+		site.startNodes(1, 2, 3)
+		areAllServing := func() bool {
+			return !slices.ContainsFunc(site.Machines[:3], func(machine *Machine) bool { return !machine.Process.Raft.GetIdentityStatus().IsServing })
+		}
+		for stepCount := 0; stepCount < 10_000 && !areAllServing(); stepCount++ {
+			site.loop.RunFor(time.Millisecond)
+		}
+		site.startNodes(4)
+		if site.loop.RunFor(5 * time.Second); !areAllServing() {
+			t.Fatal("a restored node has stopped serving")
 		}
 	})
 }
