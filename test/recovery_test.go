@@ -189,6 +189,7 @@ func TestExtentsOfRemovedSiteAreListedAndNeverReadAsZeros(t *testing.T) {
 		}
 		return err
 	}
+	harness.RequireNoError(t, os.Link(cluster.GetPath("london-1", "shot/large"), cluster.GetPath("london-1", "shot/link")))
 	cluster.RunCommand("prefetch", cluster.GetPath("tokyo-1", "shot/cached"), "--wait")
 	cluster.RunSimCommand("link", "vancouver", "london", "--mbit", "2")
 	cluster.RunCommand("move", cluster.GetPath("london-1", "shot"), "--to", "vancouver")
@@ -200,7 +201,7 @@ func TestExtentsOfRemovedSiteAreListedAndNeverReadAsZeros(t *testing.T) {
 	cluster.RunSimCommand("site", "destroy", "london")
 	harness.RequireNoError(t, removeSite(t, cluster, "london"))
 
-	requireRepair(t, cluster, "tokyo-1", repairOutput{Incomplete: []string{"/shot/large"}})
+	requireRepair(t, cluster, "tokyo-1", repairOutput{Incomplete: []string{"/shot/large", "/shot/link"}})
 	cluster.RunCommand("move", cluster.GetPath("tokyo-1", "shot/large"), "--to", "tokyo", "--wait")
 	harness.RequireNoError(t, errors.Join(checkRange("vancouver-1", "cached", offset), checkRange("vancouver-1", "large", 0)))
 	if err := checkRange("vancouver-1", "large", offset); !errors.Is(err, syscall.EIO) {

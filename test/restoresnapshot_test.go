@@ -166,3 +166,24 @@ func TestRefusedRestoreLeavesNoStagingTree(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreDoesNotLinkToAnUnreadableSurvivor(t *testing.T) {
+	fixture := newCorruptionFixture(t, time.Hour)
+	cluster, saved := fixture.cluster, fixture.content
+	root := cluster.GetPath("vancouver-1")
+	harness.RequireNoError(t, errors.Join(os.Mkdir(root+"/work", 0o755), os.Link(root+"/file", root+"/work/kept"), os.Link(root+"/file", root+"/work/lost")))
+	cluster.RunCommand("seal", root+"/work", "--as", root+"/snapshot")
+	info, err := os.Stat(root + "/file")
+	fixture.writeFile(2)
+	harness.RequireNoError(t, errors.Join(err, os.Chtimes(root+"/file", time.Time{}, info.ModTime()), os.Remove(root+"/work/lost")))
+	for _, node := range firstSiteNodes {
+		fixture.waitForIntactBlock(node, 0)
+	}
+	for _, node := range firstSiteNodes {
+		fixture.corruptBlock(node, 0)
+	}
+	root = cluster.GetPath("vancouver-2")
+	cluster.RunCommand("restore", root+"/snapshot", root+"/work")
+	harness.RequireNoError(t, harness.CheckContent(root+"/work/lost", saved))
+	expectErrno(t, "the read of the survivor", fixture.checkContent(), syscall.EIO)
+}

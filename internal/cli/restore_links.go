@@ -132,8 +132,8 @@ func (restorer *linkRestorer) linkToSurvivor(ctx context.Context, survivingPath 
 			}
 		}
 	}
-	// The survivor is unreadable, sealed or in another mount, or it may get no further name.
-	if slices.ContainsFunc([]error{os.ErrPermission, unix.EROFS, unix.EXDEV, unix.EMLINK}, func(cause error) bool { return errors.Is(err, cause) }) {
+	// The survivor is unreadable, incomplete, sealed or in another mount, or it may get no further name.
+	if slices.ContainsFunc([]error{os.ErrPermission, unix.EIO, unix.EROFS, unix.EXDEV, unix.EMLINK}, func(cause error) bool { return errors.Is(err, cause) }) {
 		return false, nil
 	}
 	return isLinked, err

@@ -19,6 +19,17 @@ func makeSelfNames(ids []uint64) []lookupKey {
 	return keys
 }
 
+// makeLinkNames returns one key for each name of the fragment id, which has links.
+func makeLinkNames(id uint64, links []*pb.ParentLink) (keys []lookupKey) {
+	if len(links) < 2 {
+		return []lookupKey{{fragment: id}}
+	}
+	for _, link := range links {
+		keys = append(keys, lookupKey{link.Directory, string(link.Name)})
+	}
+	return keys
+}
+
 // getPin returns the newest path pin of any site, or nil. With isRevoked, its link may have changed since.
 func (sites observation) getPin() (newest *pb.Inode, isRevoked bool) {
 	isRevoked = true

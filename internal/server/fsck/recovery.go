@@ -75,7 +75,7 @@ func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials, ou
 // DetachSites ends all that waits for the removed sites, and takes back the handoffs to them.
 func (recovery *Recovery) DetachSites(ctx context.Context) error {
 	var mutex sync.Mutex
-	stranded, strandedLinks := map[siteShard][]*pb.Pointer{}, map[strandedCopy]*pb.ParentLink{}
+	stranded, strandedLinks := map[siteShard][]*pb.Pointer{}, map[strandedCopy][]*pb.ParentLink{}
 	var intents []*pb.InDoubtIntent
 	err := recovery.runAtShards(func(target siteShard) error {
 		reply, err := recovery.runStep(ctx, target, &pb.Recover{Step: &pb.Recover_Fence{Fence: true}})
@@ -86,7 +86,7 @@ func (recovery *Recovery) DetachSites(ctx context.Context) error {
 			stranded[target] = reply.Stranded
 		}
 		for index, inode := range reply.GetStrandedInodes() {
-			strandedLinks[strandedCopy{inode.Id, reply.Stranded[index].Epoch}] = getFirstLink(inode.Links)
+			strandedLinks[strandedCopy{inode.Id, reply.Stranded[index].Epoch}] = inode.Links
 		}
 		intents = append(intents, reply.GetInDoubtIntents()...)
 		return err
@@ -121,7 +121,7 @@ func (recovery *Recovery) detachShard(ctx context.Context, target siteShard) err
 type strandedCopy struct{ fragment, epoch uint64 }
 
 // reclaimFragments needs all shards fenced, so that no transfer from a removed site can still be installed.
-func (recovery *Recovery) reclaimFragments(ctx context.Context, stranded map[siteShard][]*pb.Pointer, links map[strandedCopy]*pb.ParentLink) error {
+func (recovery *Recovery) reclaimFragments(ctx context.Context, stranded map[siteShard][]*pb.Pointer, links map[strandedCopy][]*pb.ParentLink) error {
 	var ids []uint64
 	for _, copies := range stranded {
 		for _, stored := range copies {
@@ -133,14 +133,16 @@ func (recovery *Recovery) reclaimFragments(ctx context.Context, stranded map[sit
 		return err
 	}
 	steps, reclaimed := map[siteShard]*pb.Recover{}, map[uint64]*pb.ParentLink{}
+	var names []lookupKey
 	for target, copies := range stranded {
 		copies = slices.DeleteFunc(copies, func(stored *pb.Pointer) bool { return !current.isNewestCopy(stored) })
 		steps[target] = &pb.Recover{Step: &pb.Recover_Reclaim{Reclaim: &pb.ReclaimFragments{Copies: copies}}}
 		for _, stored := range copies {
-			reclaimed[stored.Fragment] = links[strandedCopy{stored.Fragment, stored.Epoch}]
+			storedLinks := links[strandedCopy{stored.Fragment, stored.Epoch}]
+			reclaimed[stored.Fragment], names = getFirstLink(storedLinks), append(names, makeLinkNames(stored.Fragment, storedLinks)...)
 		}
 	}
-	if err := recovery.reportPaths(ctx, labelReclaimed, makeSelfNames(slices.Collect(maps.Keys(reclaimed))), reclaimed); err != nil {
+	if err := recovery.reportPaths(ctx, labelReclaimed, names, reclaimed); err != nil {
 		return err
 	}
 	return recovery.runSteps(ctx, steps)

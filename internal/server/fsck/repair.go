@@ -150,7 +150,7 @@ func (recovery *Recovery) RepairNames(ctx context.Context, owner *pb.Credentials
 			unverified, incompleteFiles = audit.damage.unverified, append(incompleteFiles, audit.damage.incompleteFiles...)
 		}
 		if !hasDamage && unverified.isEmpty() {
-			err := recovery.reportPaths(ctx, labelIncomplete, makeSelfNames(incompleteFiles), nil)
+			err := recovery.reportIncomplete(ctx, incompleteFiles)
 			return errors.Join(err, recovery.runAtShards(func(target siteShard) error {
 				_, err := recovery.runStep(ctx, target, &pb.Recover{Step: &pb.Recover_Finish{Finish: true}})
 				return err
@@ -161,6 +161,23 @@ func (recovery *Recovery) RepairNames(ctx context.Context, owner *pb.Credentials
 		}
 	}
 	return fmt.Errorf("names are still damaged, moving or changing after %d rounds: repeat the repair", maxRepairRoundCount)
+}
+
+// reportIncomplete lists each hard link of files.
+func (recovery *Recovery) reportIncomplete(ctx context.Context, files []uint64) error {
+	current, err := recovery.readFragments(ctx, files)
+	if err != nil {
+		return err
+	}
+	var names []lookupKey
+	for _, id := range files {
+		var links []*pb.ParentLink
+		if owners := current.getSites(id).listOwners(); len(owners) > 0 {
+			links = owners[0].record.Links
+		}
+		names = append(names, makeLinkNames(id, links)...)
+	}
+	return recovery.reportPaths(ctx, labelIncomplete, names, nil)
 }
 
 // runRound frees no name while a directory is to be rebuilt, because that name may be the directory's.

@@ -366,6 +366,10 @@ func TestRebootedNodeThatMissedASiteRemovalCompletesTheMajority(t *testing.T) {
 		c.StopNode(number)
 	}
 	requireNoError(t, errors.Join(rebootMachine(c.GetDataDirectory(3)), c.Admin.RemoveSites(t.Context(), 1<<2)))
+	c.WaitUntil("node 1 has adopted the removal", func() bool {
+		response, err := c.Admin.Call(t.Context(), &pb.AdminRequest{Site: 1, Node: 1, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_SITE_MAP}})
+		return err == nil && response.Map.RemovedSites != 0
+	})
 	c.StopNode(2)
 	restoreMajority(t, c)
 }
