@@ -45,6 +45,7 @@ A rename in outages of 0.5 s was still refused after 7.4 s, and a read of extent
 
 With `bench promises --faults partition-flap`, the old program refused an `open` at the file's own site. The remote writer's commit had been refused in an outage, and it reported that in the next contact, which the owner
 took for a mount that cannot save (bug 617). For up to 12 s, the owner now ignores such reports while that link has recent outages. Test: `TestOwnerWaitsForCommitThatAFlappingLinkRefuses`.
+That caused bug [622](bug-622-flapping-writer.md).
 
 ## The checkers
 

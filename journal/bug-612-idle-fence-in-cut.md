@@ -30,3 +30,5 @@ A directory cannot move with its write lease, whose reserved IDs belong to their
 
 The changed timing made seed 76 of `TestRandomSealing` show an unrelated leak. A link into a sealed root was prepared at the file's site before it failed, and that site kept its pin on the root as if it had a copy.
 Such a mutation now fails before it prepares anything.
+
+`TestUnsavedExtentsOfDeadMountAreFreedAfterTheNextRead` has the other half of the replaced test: a dead mount loses its lease and its unsaved extents, now at the file's next use.

@@ -130,3 +130,38 @@ func TestRenamePastPinnedAncestorFormsNoCycle(t *testing.T) {
 		})
 	}
 }
+
+// Site 3 owns a directory in the one that site 2 moves below sequence. It pins that only if it has another directory there.
+func TestRenameInCutKeepsThePathOfThirdSite(t *testing.T) {
+	for _, hasPin := range []bool{false, true} {
+		runScenario(t, func(sim *simulation) {
+			sim.startCluster(topology{siteCount: 3, shardCount: 4, oneWayDelay: 20 * time.Millisecond})
+			remote, changer, walker := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes), sim.startMount(3, largeCacheBytes)
+			var sequence, shot, incoming, owned uint64
+			remote.runTask(func() { sequence = remote.createFragment(subject{fragment.RootID, "sequence"}, syscall.S_IFDIR) })
+			changer.runTask(func() {
+				shot = changer.createFragment(subject{sequence, "shot"}, syscall.S_IFDIR)
+				incoming = changer.createFragment(subject{fragment.RootID, "incoming"}, syscall.S_IFDIR)
+				owned = changer.createFragment(subject{changer.createFragment(subject{incoming, "plates"}, syscall.S_IFDIR), "comp"}, syscall.S_IFDIR)
+				changer.moveFragments(3, owned)
+			})
+			expected := pb.Code_CODE_UNREACHABLE
+			if hasPin {
+				walker.runTask(func() { walker.createFragment(subject{sequence, "other"}, syscall.S_IFDIR) })
+				expected = pb.Code_CODE_OK
+			}
+			sim.runFor(2 * time.Minute)
+			heal := sim.network.cutSite(1)
+			sim.runFor(5 * time.Second)
+			changer.checkDuration("the rename", time.Second, func() {
+				if reply := changer.renameEntry(subject{incoming, "plates"}, subject{shot, "plates"}, false); reply.GetCode() != expected {
+					sim.reportViolation("the rename returned %v, expected %v", reply, expected)
+				}
+			})
+			sim.runFor(5 * time.Second)
+			walker.requireWalk(owned)
+			heal()
+			sim.checkRecovery()
+		})
+	}
+}

@@ -205,3 +205,28 @@ func TestOwnerWaitsForCommitThatAFlappingLinkRefuses(t *testing.T) {
 		}
 	})
 }
+
+// The link flaps for longer than any call may take. A commit that is only slow keeps its lease.
+func TestOwnerRegainsItsFileWhileOutagesAddUpToACut(t *testing.T) {
+	for _, areCommitsRefused := range []bool{true, false} {
+		runScenario(t, func(sim *simulation) {
+			reader, writer, files := sim.startLeasedFiles(2)
+			writer.getWriteLease(files[0]).areCommitsRefused = areCommitsRefused
+			sim.network.isDropped = func(message *pb.Message) bool { return message.GetMutation().GetMount() == writer.id }
+			err := errors.New("no result")
+			reader.startTask(func() { _, err = reader.readView(files[0], query{}) })
+			for outageIndex := range 10 {
+				heal := sim.network.cutSite(2)
+				sim.runFor(1200 * time.Millisecond)
+				heal()
+				if sim.runFor(300 * time.Millisecond); areCommitsRefused && outageIndex == 3 && err != nil {
+					sim.reportViolation("the read at the owner's site has %v after 6 s, expected success", err)
+				}
+			}
+			if !areCommitsRefused {
+				sim.requireWriter(files[0], writer)
+			}
+			sim.network.isDropped = nil
+		})
+	}
+}

@@ -53,7 +53,7 @@ func (peers *peerSet) mayBeInOutage(site uint32) bool {
 }
 
 // isRefused reports whether requests that need site fail: it is unreachable, or its outages add up to a cut.
-// Leases and fences depend only on isUnreachable.
+// Leases depend only on isUnreachable.
 func (peers *peerSet) isRefused(site uint32) bool {
 	peer := peers.getPeer(site)
 	return peers.isUnreachable(site) || peer != nil && len(peer.outages) > 1 && peer.outages.IsCut(peers.env.Now(), peers.getCutSilence(site))

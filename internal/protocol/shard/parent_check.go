@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -36,7 +37,22 @@ func (coordinator *coordinator) runUnlockedChecks(run *execution) (failure *pb.R
 			return failure
 		}
 	}
-	return nil
+	if len(run.unlockedChecks) == 0 {
+		return nil
+	}
+	return coordinator.pinNewParents(run)
+}
+
+// pinNewParents fails unless each site with fragments below a moved directory has pinned its new path. No site gets
+// a new pin from the owner of an unlocked check, so it would have no path to those fragments until the heal.
+func (coordinator *coordinator) pinNewParents(run *execution) (failure *pb.Reply) {
+	var parents []uint64
+	for _, operation := range run.operations {
+		if added := operation.GetChangeLink().GetAdded(); added != nil {
+			parents = append(parents, added.Directory)
+		}
+	}
+	return coordinator.rpc.requestPathPins(fragment.ListSites(run.changedPathSites&^coordinator.peers.removedSites), parents, false)
 }
 
 // testOperation sends operation as Inspect.tested_operation.

@@ -89,12 +89,20 @@ func (pins *pinGrantor) waitForPinRenewals(run *execution, result *state.Result)
 	sites := slices.DeleteFunc(fragment.ListSites(siteMask), func(site uint32) bool {
 		return site != pins.config.Site && pins.peers.getPeer(site) == nil || pins.peers.isUnreachable(site)
 	})
-	pins.scheduler.RunAll(len(sites)*len(changed), func(index int) {
-		id := changed[index/len(sites)]
-		address := pins.getLocalAddress(id)
+	pins.rpc.requestPathPins(sites, changed, true)
+}
+
+// requestPathPins sends EnsurePathPinned for each of ids to each of sites.
+func (rpc *rpcClient) requestPathPins(sites []uint32, ids []uint64, isRenewal bool) (failure *pb.Reply) {
+	rpc.scheduler.RunAll(len(sites)*len(ids), func(index int) {
+		id := ids[index/len(sites)]
+		address := rpc.getLocalAddress(id)
 		address.Site = sites[index%len(sites)]
-		pins.rpc.callShard(address, &pb.Message{Body: &pb.Message_EnsurePathPinned{EnsurePathPinned: &pb.EnsurePathPinned{Directory: id, IsRenewal: true}}})
+		request := &pb.Message{Body: &pb.Message_EnsurePathPinned{EnsurePathPinned: &pb.EnsurePathPinned{Directory: id, IsRenewal: isRenewal}}}
+		reply := rpc.callShard(address, request)
+		failure = cmp.Or(failure, getFailure(reply))
 	})
+	return failure
 }
 
 // revokePins invalidates the pins that operations would outdate, and records that in them. No new

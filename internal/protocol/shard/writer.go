@@ -8,6 +8,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -20,8 +21,10 @@ const (
 	silenceProbeCount = int(lease.Duration / probeInterval)
 	// refusalValidity is how long a refused commit refuses the calls that wait for it. The next attempt ends within that time.
 	refusalValidity = fragment.RefusalTimeout + time.Second
-	// maxFlappingWait is how long the owner's calls wait for a commit that outages of the writer's link refuse.
-	maxFlappingWait = 4 * lease.Duration
+	// flappingProbeCount probes cover the time in which outages add up to a cut.
+	flappingProbeCount = int(outage.Window / probeInterval)
+	// maxFlappingWait is how long the owner's calls wait for a refused commit while the writer's link has fewer outages than that.
+	maxFlappingWait = 3 * lease.Duration
 	// unusedWatchTimeout ends the watch of a mount whose commits are refused, once no call has asked for it.
 	unusedWatchTimeout = time.Second
 )
@@ -45,6 +48,10 @@ type watch struct {
 	isAwaited bool
 	// unansweredCount counts probes, not time, which keeps a pause of this process from fencing a live mount.
 	unansweredCount int
+	// awaitedCount counts the probes since isAwaited was set.
+	awaitedCount int
+	// hasRefusedCommit states that the mount has reported one.
+	hasRefusedCommit bool
 	// requestedAt is the latest call of startWatch. refusedAt is the latest answer that reported a refused commit, or 0.
 	startedAt, requestedAt, refusedAt clock.Instant
 }
@@ -167,6 +174,14 @@ func (fencer *fencer) runWatch(key watchKey, current *watch) {
 	fencer.executeOwn(&pb.Operation{Fragment: key.fragment, Kind: &pb.Operation_FenceMount{FenceMount: &pb.FenceMount{Mount: key.holder.Mount}}})
 }
 
+// isSilent reports whether the mount at site has been silent for as long as a fence requires.
+func (fencer *fencer) isSilent(site uint32, current *watch) bool {
+	// The silence of the mount's site counts, so that one request does not wait for each of its mounts in turn.
+	return current.unansweredCount >= silenceProbeCount || current.unansweredCount >= minProbeCount && fencer.peers.isUnreachable(site) ||
+		// Outages that add up to a cut refuse the commit as a cut does, for as long as the link flaps.
+		current.hasRefusedCommit && current.awaitedCount >= flappingProbeCount && fencer.peers.isRefused(site)
+}
+
 // probeMount reports whether the mount must be fenced. One that answers never is: its commit may take any time.
 func (fencer *fencer) probeMount(key watchKey, current *watch) (needsFence bool) {
 	call := fencer.rpc.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: &pb.Probe{
@@ -174,18 +189,19 @@ func (fencer *fencer) probeMount(key watchKey, current *watch) (needsFence bool)
 	}}})
 	defer fencer.rpc.closeCall(call)
 	for refusalCount := uint64(math.MaxUint64); fencer.isWatchNeeded(key); {
-		// The silence of the mount's site counts, so that one request does not wait for each of its mounts in turn.
-		isSilent := current.unansweredCount >= silenceProbeCount || current.unansweredCount >= minProbeCount && fencer.peers.isUnreachable(key.holder.Site)
 		switch {
 		case current.refusedAt != 0 && fencer.env.Now().Sub(current.requestedAt) > unusedWatchTimeout:
 			return false
-		case isSilent:
+		case fencer.isSilent(key.holder.Site, current):
 			return current.isAwaited
 		}
 		fencer.sendOneWay(fencer.rpc.getProbeAddress(key.holder), fencer.rpc.makeCopy(call))
 		wasAwaited := current.isAwaited
 		if fencer.scheduler.Sleep(probeInterval); current.isAwaited == wasAwaited {
 			current.unansweredCount++
+		}
+		if wasAwaited {
+			current.awaitedCount++
 		}
 		if len(call.replies) == 0 {
 			continue
@@ -195,8 +211,10 @@ func (fencer *fencer) probeMount(key watchKey, current *watch) (needsFence bool)
 		}
 		reportedCount := call.replies[len(call.replies)-1].GetReply().GetSequence()
 		isLinkAtFault := fencer.peers.hasRecentOutage(key.holder.Site) && fencer.env.Now().Sub(current.startedAt) < maxFlappingWait
-		if reportedCount > refusalCount && !isLinkAtFault {
-			current.refusedAt = fencer.env.Now()
+		if reportedCount > refusalCount {
+			if current.hasRefusedCommit = true; !isLinkAtFault {
+				current.refusedAt = fencer.env.Now()
+			}
 		}
 		call.replies, current.unansweredCount, refusalCount = nil, 0, reportedCount
 	}
