@@ -253,3 +253,25 @@ func TestHandoffDoesNotPostponeAFence(t *testing.T) {
 		}
 	})
 }
+
+func TestWriterHasAReadLeaseWhileAnotherMountOfItsSiteWaits(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		file, finishedCount := newFixture(sim).sourceFile, 0
+		writers := []*mount{sim.startMount(2, largeCacheBytes), sim.startMount(2, largeCacheBytes)}
+		sim.runFor(time.Second)
+		for index, writer := range writers {
+			writer.startTask(func() {
+				leased, failure := writer.acquireWriteLease(file, false)
+				if _, isCached := writer.readCached(file, query{}); failure != nil || !isCached {
+					sim.reportViolation("writer %d has the failure %v and isCached %t, expected both leases", index, failure, isCached)
+					return
+				}
+				writer.commitBuffer(&buffer{file: file, fence: leased.inode.Writer.Fence}, true)
+				writer.forgetWriteLease(file)
+				finishedCount++
+			})
+			sim.runFor(5 * time.Millisecond)
+		}
+		sim.waitUntil("both writers have had their turn", 5*time.Second, func() bool { return finishedCount == len(writers) })
+	})
+}

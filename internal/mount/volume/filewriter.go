@@ -61,7 +61,10 @@ type fileWriter struct {
 	// lastChange is when the previous change returned. runLength counts the latest changes that were less than maxStreamGap apart.
 	lastChange clock.Instant
 	runLength  int
-	split      splitWriteState
+	// runBytes counts the bytes of those changes.
+	runBytes int
+	turn     writeTurn
+	split    splitWriteState
 }
 
 func (volume *Volume) getFileWriter(state *inodeState) *fileWriter {
@@ -90,8 +93,10 @@ func (writer *fileWriter) acquireFileLease(ctx context.Context, caller *pb.Crede
 	if acquire.IsOptional && writer.volume.contendedFiles.Contains(writer.state.id) {
 		return errContended
 	}
+	requestedAt := clock.Now()
 	granted, err := writer.acquireLease(ctx, caller, acquire, lockLossCount)
 	if granted != nil {
+		writer.turn = newWriteTurn(requestedAt)
 		writer.setTimer(commitInterval)
 	} else if acquire.IsOptional && errors.Is(err, syscall.EBUSY) {
 		return errContended

@@ -85,7 +85,7 @@ func (handle *Handle) changeLeasedFile(ctx context.Context, write *writeRequest,
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
 	if writer.runLength++; startedAt.Sub(writer.lastChange) >= maxStreamGap {
-		writer.runLength = 1
+		writer.runLength, writer.runBytes = 1, 0
 	}
 	changeBuffer := func(isLeaseOptional bool) error {
 		return writer.changeBuffer(ctx, handle, isLeaseOptional, func(base *pb.Inode) error { return change(writer, base) })
@@ -96,7 +96,10 @@ func (handle *Handle) changeLeasedFile(ctx context.Context, write *writeRequest,
 			err = changeBuffer(false)
 		}
 	}
-	writer.lastChange = clock.Now()
+	if writer.lastChange = clock.Now(); write != nil && err == nil {
+		writer.runBytes += len(write.data)
+		writer.turn.length += len(write.data)
+	}
 	if err == nil && handle.flags&syscall.O_DSYNC != 0 && getWriteHook(ctx) == nil {
 		err = writer.commitBuffer(commitAndKeep)
 	}

@@ -32,6 +32,8 @@ type writeLease struct {
 	// operation serialises everything that acquires, uses or ends the lease, except reads.
 	operation sync.Mutex
 	timer     *time.Timer
+	// timerDueTime is that of the latest setTimer.
+	timerDueTime time.Time
 	// refusalCount counts the commits that were refused. The owner then refuses the calls that wait for the release.
 	refusalCount atomic.Uint64
 
@@ -98,14 +100,15 @@ func (lease *writeLease) endLocked() {
 
 // setTimer replaces the time of the next onTimer. The caller holds operation.
 func (lease *writeLease) setTimer(delay time.Duration) {
-	if lease.timer != nil {
+	if lease.timerDueTime = time.Now().Add(delay); lease.timer != nil {
 		lease.timer.Reset(delay)
 		return
 	}
 	lease.timer = time.AfterFunc(delay, func() {
 		lease.operation.Lock()
 		defer lease.operation.Unlock()
-		if lease.Fence != 0 && lease.volume.background.Err() == nil {
+		// An expiry can have waited for operation during the acquisition of a later lease.
+		if lease.Fence != 0 && lease.volume.background.Err() == nil && !time.Now().Before(lease.timerDueTime) {
 			lease.onTimer()
 		}
 	})
@@ -163,7 +166,10 @@ func (volume *Volume) startRelease(id, fence uint64) {
 			}
 		} else {
 			writer := volume.getFileWriter(state)
-			lease, release = &writer.writeLease, func() error { return writer.releaseFileLease(fence, writer.getReleaseMode) }
+			lease, release = &writer.writeLease, func() error {
+				writer.waitForTurnEnd(fence)
+				return writer.releaseFileLease(fence, writer.getReleaseMode)
+			}
 		}
 		if !lease.checkAdopted(fence) {
 			_, _ = volume.sendCommit(id, &pb.CommitWrite{Fence: fence, Release: true})

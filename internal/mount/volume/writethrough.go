@@ -13,7 +13,7 @@ import (
 // Writers that pass a write lease around wait for each other, for up to three round trips each. So the owner of
 // a contended file executes small writes itself, all that are waiting at once (journal/contended-writes.md).
 const (
-	// maxWriteThroughRun is the number of consecutive writes after which a stream takes the lease all the same.
+	// maxWriteThroughRun is the number of consecutive writes after which a stream takes the lease all the same. It also does above fragment.MaxInlineLength bytes.
 	maxWriteThroughRun = 4
 	// maxContendedFileCount bounds Volume.contendedFiles. A file that it lacks costs one more round trip.
 	maxContendedFileCount = 1024
@@ -22,7 +22,7 @@ const (
 var errContended = errors.New("other mounts are writing the file, so an optional write lease is not acquired")
 
 func (writer *fileWriter) mayWriteThrough(write *writeRequest) bool {
-	return write != nil && len(write.data) > 0 && len(write.data) <= fragment.MaxInlineLength && writer.runLength <= maxWriteThroughRun
+	return write != nil && len(write.data) > 0 && writer.runBytes+len(write.data) <= fragment.MaxInlineLength && writer.runLength <= maxWriteThroughRun
 }
 
 // writeThrough fails with EBUSY, and has no effect, if write needs the lease. The caller holds operation, and no lease.

@@ -52,6 +52,8 @@ type siteCache struct {
 	// recalledWriters has, by fragment, the mount that the owner last asked to release its write
 	// lease. That mount's reads join no fetch, because the fetch may be waiting for the release.
 	recalledWriters *simplelru.LRU[uint64, recalledWriter]
+	// queuedWriters counts, by file, the forwarded requests that take a turn among its writers.
+	queuedWriters counterMap
 }
 
 func newSiteCache(
@@ -63,6 +65,7 @@ func newSiteCache(
 		grantor: grantor, children: children, prefetch: prefetch,
 		fetches: map[uint64]*fetch{}, subjectFetches: map[fetchSubject]*fetch{}, listingFetches: map[uint64]*fetch{}, loads: map[uint64]*remoteLoad{},
 		cachedSets: newLRU[linkKey, cachedSet](maxCachedSetCount), watcherCounts: counterMap{}, recalledWriters: newLRU[uint64, recalledWriter](maxRecentCount),
+		queuedWriters: counterMap{},
 	}
 }
 
@@ -134,10 +137,17 @@ func (proxy *siteCache) propagateRecalls(site uint32, session uint64, invalidati
 // first, so the site can keep its own and the owner need not spend a round trip on a recall.
 func (proxy *siteCache) serveProxyMutation(request *pb.Message) *pb.Reply {
 	original, receivedAt := request.GetMutation(), clock.Instant(request.ReceivedAtNs)
+	keepsLeases := true
 	if update := original.GetUpdate(); update.GetAcquireWrite() != nil || update.GetWriteThrough() != nil {
 		proxy.waitForLeaseDemands(request.Fragment, request.From.Mount)
+		// A freeze would withhold the read lease from the earlier writer during its turn, which could then buffer no write.
+		keepsLeases = proxy.queuedWriters[request.Fragment] == 0 || fragment.IsDirectory(request.Fragment)
+		defer proxy.queuedWriters.markFragment(request.Fragment)()
 	}
-	affected := proxy.listRemoteAffected(original)
+	var affected []uint64
+	if keepsLeases {
+		affected = proxy.listRemoteAffected(original)
+	}
 	frozen := proxy.grantor.freezeFragments(affected, func(id uint64) *lease.Session { return proxy.grantor.getKeptSession(request, id) })
 	frozen.waitForHolders(proxy.registry.waitForMountRecovery) // No peer has a lease from this site on a remote fragment.
 	if original.GetUpdate().GetAcquireWrite() != nil {
@@ -146,7 +156,7 @@ func (proxy *siteCache) serveProxyMutation(request *pb.Message) *pb.Reply {
 			return failure
 		}
 	}
-	if !slices.Equal(affected, proxy.listRemoteAffected(original)) {
+	if keepsLeases && !slices.Equal(affected, proxy.listRemoteAffected(original)) {
 		frozen.thawFragments() // The site must not keep a lease on a fragment that has left it and is not frozen.
 		return makeCode(pb.Code_CODE_NOT_OWNER)
 	}
@@ -154,7 +164,9 @@ func (proxy *siteCache) serveProxyMutation(request *pb.Message) *pb.Reply {
 		Mount: original.Mount, Site: original.Site, Sequence: original.Sequence, Floor: original.Floor, Abandoned: original.Abandoned,
 		Credentials: original.Credentials, Kind: original.Kind, KeptElsewhere: original.KeptElsewhere,
 	}
-	mutation.Kept, mutation.Released = proxy.cache.BeginMutation(mutation, proxy.env.Now()), proxy.cache.ReleaseLeases(listChangedParts(mutation))
+	if keepsLeases {
+		mutation.Kept, mutation.Released = proxy.cache.BeginMutation(mutation, proxy.env.Now()), proxy.cache.ReleaseLeases(listChangedParts(mutation))
+	}
 	reply, site := proxy.locator.callOwner(&pb.Message{
 		Class: request.Class, Fragment: request.Fragment, ReceivedAtNs: int64(receivedAt), Body: &pb.Message_Mutation{Mutation: mutation},
 	})

@@ -1,19 +1,45 @@
 """A history with each system call, RWF_APPEND and overlapping faults breaks a promise at times.
 
-Contended renames to one name can take over 10 s (bug 610). Each other violation is a new bug. With --control the run has only the general profile.
+A call can take over 10 s while other mounts take their turns on its file (bug 610). Each other violation is a new bug.
+With --control the run has only the general profile.
 """
 import json
 import os
 import subprocess
 import sys
+import tempfile
+from pathlib import Path
+
+STALL_LIMIT_NS, MIN_TURN_COUNT = 10e9, 3
+CHANGING_KINDS = {"write", "append", "truncate", "extend", "replace", "rename", "set_attribute"}
+
+
+def list_operations(directory, path):
+    """Return the finished operations on path. The last line of a killed process can be incomplete."""
+    lines = (line for record in directory.glob("logs/records/*.jsonl") for line in record.read_text().splitlines(True) if path in line and line.endswith("\n"))
+    operations = (json.loads(line).get("operation", {}) for line in lines)
+    return [operation for operation in operations if operation.get("path") == path and "return_ns" in operation]
+
+
+def is_behind_writers(operations):
+    """Return whether other mounts finished changes of the file during each of its slow calls."""
+    def count_turns(slow):
+        return sum(other["mount"] != slow["mount"] and other["kind"] in CHANGING_KINDS and "errno" not in other
+                   and slow["call_ns"] < other["return_ns"] < slow["return_ns"] for other in operations)
+
+    return min((count_turns(slow) for slow in operations if slow.get("longest_call_ns", 0) > STALL_LIMIT_NS), default=0) >= MIN_TURN_COUNT
+
 
 flags = ["--profiles", "general"] if "--control" in sys.argv else ["--profiles", "methods,rwf-append", "--overlap"]
-result = subprocess.run([os.environ["ROAMFS"], "bench", "promises", "--clients", "2", "--groups", "1", *flags], capture_output=True, text=True)
-if not result.stdout:
-    print(result.stderr[-3000:])
-    sys.exit(2)
-verdict = json.loads(result.stdout)
-print(f"{verdict['operations']} operations, by method {verdict['successful_by_method']}")
-for violation in verdict["violations"]:
-    print(f"FAIL {violation['rule']}: {violation['message']}: {violation.get('path')}", *violation.get("evidence", []), sep="\n    ")
+with tempfile.TemporaryDirectory(prefix="roamfs-") as parent:
+    directory = Path(parent, "sim")
+    result = subprocess.run([os.environ["ROAMFS"], "bench", "promises", "--dir", directory, "--clients", "2", "--groups", "1", *flags], capture_output=True, text=True)
+    if not result.stdout:
+        print(result.stderr[-3000:])
+        sys.exit(2)
+    verdict = json.loads(result.stdout)
+    print(f"{verdict['operations']} operations, by method {verdict['successful_by_method']}")
+    for violation in verdict["violations"]:
+        is_queued = violation["message"].startswith("a call takes") and is_behind_writers(list_operations(directory, violation["path"]))
+        print(f"FAIL {violation['rule']}{' behind other writers' * is_queued}: {violation['message']}: {violation.get('path')}", *violation.get("evidence", []), sep="\n    ")
 sys.exit(0 if verdict["valid"] else 1)

@@ -3,8 +3,9 @@
 
 Each of them writes 2 MiB at a time, so it takes a turn for the write lease. One sendfile of 512 KiB into the file
 reaches the mount as several writes, and each waits for all those turns. With --control, the other mounts write their own files.
+With --many there are 24 mounts, so that one round of turns exceeds that time.
 """
-import multiprocessing, os, time
+import multiprocessing, os, sys, time
 from pathlib import Path
 from history_common import MIB, get_content, report_result, run_reproduction
 
@@ -40,4 +41,4 @@ def check_promise(simulation, is_control):
     return report_result(f"one sendfile of {byte_count} bytes took {duration:.1f} s; at most {MAX_CALL_SECONDS} s", duration <= MAX_CALL_SECONDS, True)
 
 
-run_reproduction(check_promise, rtt_ms=150, shard_count=2)
+run_reproduction(check_promise, rtt_ms=150, shard_count=2, mounts_per_site=8 if "--many" in sys.argv else 2)
