@@ -1,9 +1,15 @@
 package fusefs
 
 import (
+	"errors"
+	"syscall"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
 // writeInOrder is writeFile. The kernel sends all parts of an asynchronous append at once, under the inode's
@@ -12,18 +18,54 @@ import (
 func (fs *fileSystem) writeInOrder(request request) error {
 	input, data := fusedev.ParseInput[fuse.WriteIn](request.Request)
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return fs.writeFile(request)
+		return fs.writeFile(request, nil)
 	}
 	fs.endSplitRead(request)
 	fs.device.WaitForWrites(request.NodeId, request.Unique)
 	err := fs.getSplitWrite(request.id).getFailure(request, input)
 	if err == nil {
-		err = fs.writeFile(request)
+		err = fs.writePart(request, input, len(data))
 	}
 	if err != nil && fs.mayContinue(request, len(data)) {
 		fs.failSplitWrite(request, input, len(data), err)
 	}
 	return err
+}
+
+// writePart is writeFile for a WRITE of length bytes that bypasses the page cache. After the failure of a later part, a synchronous
+// call returns the length of the earlier ones. If the failed one stays in the buffer, writing the rest must not succeed.
+func (fs *fileSystem) writePart(request request, input *fuse.WriteIn, length int) error {
+	file := fs.files.getState(input.Fh)
+	if err := file.unreportedError.Swap(nil); err != nil {
+		return *err
+	}
+	if !fs.getSplitWrite(request.id).mayBeContinuedBy(request, input) {
+		return fs.writeFile(request, nil)
+	}
+	continuation := &volume.Continuation{IsNewCall: func() bool { return fs.isFirstPart(request, input, length) }}
+	err := fs.writeFile(request, continuation)
+	if err != nil && continuation.IsApplied && !continuation.IsNewCall() && !isSubmitting(procfs.Thread(request.Pid)) {
+		file.unreportedError.Store(&err)
+	}
+	return err
+}
+
+// isFirstPart reports whether the WRITE request of length bytes is known to begin its call.
+func (fs *fileSystem) isFirstPart(request request, input *fuse.WriteIn, length int) bool {
+	thread := procfs.Thread(request.Pid)
+	call, err := thread.ReadSystemCall()
+	write, isTransfer := parseTransfer(call)
+	if err != nil || !isTransfer || !write.isWrite || write.isVector || !fs.isDescriptorOf(request, write.descriptor) {
+		return false
+	}
+	flags, err := write.resolvePosition(thread)
+	return write.buffer.Length == uint64(length) || err == nil && flags&syscall.O_APPEND == 0 && write.offset == input.Offset
+}
+
+// isSubmitting reports whether thread is known to wait for an asynchronous write, which fails if any of its parts does.
+func isSubmitting(thread procfs.Thread) bool {
+	call, err := thread.ReadSystemCall()
+	return errors.Is(err, procfs.ErrRingWorker) || err == nil && !call.MayBe32Bit && call.Number == unix.SYS_IO_SUBMIT
 }
 
 func (backend cacheBackend) WatchBacklog() func() bool { return backend.fs.device.WatchBacklog() }

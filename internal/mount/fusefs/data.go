@@ -55,7 +55,7 @@ func (fs *fileSystem) readFile(request request) error {
 	return err
 }
 
-func (fs *fileSystem) writeFile(request request) error {
+func (fs *fileSystem) writeFile(request request, continuation *volume.Continuation) error {
 	input, data := fusedev.ParseInput[fuse.WriteIn](request.Request)
 	handle := fs.getHandle(input.Fh)
 	fusedev.NewOutput[fuse.WriteOut](request.Request).Size = uint32(len(data))
@@ -75,7 +75,7 @@ func (fs *fileSystem) writeFile(request request) error {
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		ctx = unprivilegedWrite
 	}
-	ctx = fs.files.getState(input.Fh).lockOptions.applyToAccess(ctx)
+	ctx = fs.files.getState(input.Fh).lockOptions.applyToAccess(volume.WithContinuation(ctx, continuation))
 	ctx, finishPart, err := fs.beginWritePart(ctx, request, input, len(data))
 	if err != nil {
 		return err

@@ -36,7 +36,9 @@ type openFile struct {
 	// isSynchronous states that the handle was opened with O_DSYNC.
 	isSynchronous bool
 	// openRequest is the unique ID of the OPEN or CREATE.
-	openRequest      uint64
+	openRequest uint64
+	// unreportedError is that of a part that has taken effect, which the kernel has replaced by a short count.
+	unreportedError  atomic.Pointer[error]
 	lastMarkedAppend atomic.Pointer[markedAppend]
 	lockOptions      lockOptions
 }

@@ -50,18 +50,13 @@ func (call *splitWrite) HasEnded() bool { return call.hasEnded.Load() }
 
 func (call *splitWrite) WaitForEnd() {
 	defer call.hasEnded.Store(true)
-	passed := call.fs.cache.StartLockWait(call.file)
+	call.fs.cache.StartLockWait(call.file) // Its request ends call. Its failure proves nothing.
 	for isStalled := false; !isStalled; {
 		call.mutex.Lock()
 		partCount := call.partCount
 		call.mutex.Unlock()
 		for range partTimeout / time.Millisecond { // A pause of this process does not count.
-			select {
-			case <-passed:
-				return
-			case <-time.After(time.Millisecond):
-			}
-			if call.HasEnded() {
+			if time.Sleep(time.Millisecond); call.HasEnded() {
 				return
 			}
 		}
@@ -84,10 +79,25 @@ func (call *splitWrite) getFailure(request request, input *fuse.WriteIn) error {
 }
 
 func (call *splitWrite) getFailureLocked(request request, input *fuse.WriteIn) error {
-	if call.handle != input.Fh || call.thread != request.Pid || call.end != input.Offset {
+	if !call.isFollowedBy(request, input) {
 		return nil
 	}
 	return call.failure
+}
+
+// isFollowedBy requires mutex.
+func (call *splitWrite) isFollowedBy(request request, input *fuse.WriteIn) bool {
+	return call.handle == input.Fh && call.thread == request.Pid && call.end == input.Offset
+}
+
+// mayBeContinuedBy reports whether the WRITE request may be the next part of call, which may be nil.
+func (call *splitWrite) mayBeContinuedBy(request request, input *fuse.WriteIn) bool {
+	if call == nil || call.HasEnded() {
+		return false
+	}
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	return call.isFollowedBy(request, input)
 }
 
 // failSplitWrite gives err to the parts that follow the WRITE request of length bytes, until its call has released the inode's lock.

@@ -119,7 +119,7 @@ func (writer *fileWriter) buildAttempt(mode commitMode, change *pb.ContentChange
 	} else {
 		// The first fsync of a new file is nearly always its last write, so a separate release would cost
 		// most saves another log entry. A further write acquires the lease again.
-		commit.Release = writer.beginRelease()
+		commit.Release = (mode == commitAndRelease || !writer.split.isInProgress()) && writer.beginRelease()
 	}
 	return commitAttempt{mutation: writer.pending.buildMutation(commit), commit: commit}
 }

@@ -167,12 +167,12 @@ func (writer *fileWriter) viewBuffer(ctx context.Context, query session.Query, c
 // changeBuffer acquires the write lease if necessary, and calls change under mutex with the
 // committed inode. With isLeaseOptional, it can fail with errContended. The caller holds operation.
 func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, isLeaseOptional bool, change func(base *pb.Inode) error) error {
-	mayContinue, err := writer.beginWritePart(ctx)
+	mayBePart, err := writer.beginWritePart(ctx)
 	if err != nil {
 		return err
 	}
 	for {
-		if err := writer.prepareChange(ctx, handle, isLeaseOptional && !mayContinue); err != nil {
+		if err := writer.prepareChange(ctx, handle, isLeaseOptional && !mayBePart); err != nil {
 			return err
 		}
 		if err := getMandatoryAccess(ctx, writer.state.id).fetchLocks(ctx, writer.volume, writer.state.id); err != nil {

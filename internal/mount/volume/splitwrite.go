@@ -2,6 +2,8 @@ package volume
 
 import (
 	"context"
+	"fmt"
+	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -23,18 +25,41 @@ func WithSplitWrite(ctx context.Context, call SplitWrite) context.Context {
 	return context.WithValue(ctx, splitWriteKey{}, call)
 }
 
+var errLeaseEndedInCall = fmt.Errorf("the write lease has ended between two writes that may be parts of one call: %w", syscall.EINTR)
+
+// Continuation describes a write that may be the next part of the latest SplitWrite. It fails if the earlier parts had another
+// lease, as after a fence, because other mounts may have used the file since.
+type Continuation struct {
+	// IsNewCall reports whether the write is known to be no such part. It must not wait for a request.
+	IsNewCall func() bool
+	// IsApplied is set once the bytes are in the buffer, where they stay after a refused commit.
+	IsApplied bool
+}
+
+type continuationKey struct{}
+
+// WithContinuation returns a context for the write of continuation, or ctx if that is nil.
+func WithContinuation(ctx context.Context, continuation *Continuation) context.Context {
+	if continuation == nil {
+		return ctx
+	}
+	return context.WithValue(ctx, continuationKey{}, continuation)
+}
+
 // splitWriteState is guarded by writeLease.operation.
 type splitWriteState struct {
 	// call is that of the latest write, or nil. awaitedCall is the latest one that has deferred a release.
 	call, awaitedCall SplitWrite
-	// dueFence is the lease whose release was deferred.
-	dueFence uint64
+	// dueFence is the lease whose release was deferred, and partFence that of the latest write.
+	dueFence, partFence uint64
 }
+
+func (state *splitWriteState) isInProgress() bool { return state.call != nil && !state.call.HasEnded() }
 
 // getReleaseMode returns commitAndRelease, unless that release must follow a SplitWrite. The caller holds operation.
 func (writer *fileWriter) getReleaseMode() commitMode {
 	call, fence := writer.split.call, writer.Fence
-	if call == nil || call.HasEnded() || writer.isUncertain {
+	if !writer.split.isInProgress() || writer.isUncertain {
 		return commitAndRelease
 	}
 	if writer.split.dueFence = fence; writer.split.awaitedCall != call {
@@ -53,11 +78,11 @@ func (writer *fileWriter) getReleaseMode() commitMode {
 
 // isReleaseDue reports whether a release was deferred for a call that has ended. The caller holds operation.
 func (writer *fileWriter) isReleaseDue() bool {
-	return writer.Fence != 0 && writer.Fence == writer.split.dueFence && (writer.split.call == nil || writer.split.call.HasEnded())
+	return writer.Fence != 0 && writer.Fence == writer.split.dueFence && !writer.split.isInProgress()
 }
 
-// beginWritePart precedes each change of the buffer, and reports whether another part may follow. The caller holds operation.
-func (writer *fileWriter) beginWritePart(ctx context.Context) (mayContinue bool, err error) {
+// beginWritePart precedes each change of the buffer, and reports whether it may be one of several parts. The caller holds operation.
+func (writer *fileWriter) beginWritePart(ctx context.Context) (mayBePart bool, err error) {
 	if getWriteHook(ctx) == nil {
 		return false, nil
 	}
@@ -69,7 +94,7 @@ func (writer *fileWriter) beginWritePart(ctx context.Context) (mayContinue bool,
 	if mayContinue {
 		writer.split.call = call
 	}
-	return mayContinue, err
+	return mayContinue || ctx.Value(continuationKey{}) != nil, err
 }
 
 // partialWrite is a SplitWrite of which a part has taken effect, with the content that precedes it, which lacks the inline bytes.
@@ -81,6 +106,10 @@ type partialWrite struct {
 // applyWritePart runs change on base. A failure is no end of the call: a WriteAtEnd can be repeated as an Append.
 // The caller holds operation and mutex.
 func (writer *fileWriter) applyWritePart(ctx context.Context, base *pb.Inode, change func(base *pb.Inode) error) error {
+	continuation, _ := ctx.Value(continuationKey{}).(*Continuation)
+	if continuation != nil && writer.Fence != writer.split.partFence && !continuation.IsNewCall() {
+		return errLeaseEndedInCall
+	}
 	partial := writer.partial
 	if call, _ := ctx.Value(splitWriteKey{}).(SplitWrite); call == nil {
 		partial = partialWrite{}
@@ -89,7 +118,10 @@ func (writer *fileWriter) applyWritePart(ctx context.Context, base *pb.Inode, ch
 	}
 	err := change(base)
 	if err == nil && getWriteHook(ctx) != nil {
-		writer.partial, writer.split.call = partial, partial.call
+		writer.partial, writer.split.call, writer.split.partFence = partial, partial.call, writer.Fence
+	}
+	if err == nil && continuation != nil {
+		continuation.IsApplied = true
 	}
 	return err
 }

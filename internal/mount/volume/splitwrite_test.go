@@ -53,3 +53,25 @@ func TestLastPartThatIsRepeatedAsAnAppendKeepsTheWriteLease(t *testing.T) {
 	requireErrno(t, otherHandle.Release(t.Context()), 0)
 	own.requireContent(handle.GetFile(), []byte("0abX"))
 }
+
+func TestContinuationNeedsTheLeaseOfTheEarlierParts(t *testing.T) {
+	cluster, own := startOneSite(t)
+	_, handle := own.createPending(cluster, own.makeDirectory("directory"), nil)
+	ctx := WithSplitWrite(WithWriteHook(t.Context(), emptyWriteHook{}), newTestSplitWrite(t))
+	continueCall := func(data string, isNewCall bool, expected syscall.Errno) {
+		continuation := &Continuation{IsNewCall: func() bool { return isNewCall }}
+		_, err := handle.Append(WithContinuation(ctx, continuation), []byte(data))
+		if requireErrno(t, err, expected); continuation.IsApplied != (err == nil) {
+			t.Errorf("IsApplied is %t after the error %v", continuation.IsApplied, err)
+		}
+	}
+	_, err := handle.Append(ctx, []byte("a"))
+	requireErrno(t, err, 0)
+	requireErrno(t, handle.Sync(t.Context()), 0) // It commits the create, which otherwise releases the lease.
+	continueCall("b", false, 0)
+	requireErrno(t, handle.state.fileWriter.Load().runCommit(commitAndRelease), 0)
+	continueCall("X", false, syscall.EINTR)
+	continueCall("c", true, 0)
+	own.requireContent(handle.GetFile(), []byte("abc"))
+	requireErrno(t, handle.Release(t.Context()), 0)
+}
