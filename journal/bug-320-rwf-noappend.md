@@ -8,7 +8,12 @@
 as on kernels that lack the flag. Writing it at its offset would overwrite bytes if that record ever missed a size.
 
 **What remains.** With io_uring, AIO or an untraceable caller, the flag at the kernel's own outdated size gives the same request as an ordinary append: `untraceable_noappend_write_is_appended.py`.
-The only safe reply is an error, and that would fail each append to a shared log from such a caller after another mount's append. With the marker for those descriptors too, their position would always be wrong (bug 310), and an append that the recall overtakes would still be ambiguous.
+
+No reply stores the bytes rightly for both. Let two mounts have the exact size, and write at it at once. The second to arrive must go to the new end if it is an append, and stay at its offset otherwise, and `fuse_write_in` is the same.
+So one of three must hold: ordinary appends fail, at most one mount has the exact size, which gives the others' appends the marker as their position (bug 310), or the flag is lost.
+
+**Attempt, not kept.** Such a write failed with `EINTR`, and descriptors of untraceable openers got the marker at each recall, so that only concurrent writes were ambiguous. The script passed. But two mounts in PID namespaces, 40 ms apart,
+each appended 60 lines at about 5 a second, and 15 of those 120 ordinary appends failed, against 0 without it (Linux 7.3.0). The shell and stdio do not repeat them, so a shared log would lose lines in plain use.
 
 **Cost.** An append whose offset is not the cached size reads `/proc/TID/syscall`. Not measured.
 

@@ -28,7 +28,7 @@ func (fs *fileSystem) beginLockRequest(request request) (Handle, *pb.Lock, error
 		IsFlock: input.LkFlags&fuse.LK_FLOCK != 0, Pid: input.Lk.Pid,
 	}
 	fs.files.getState(input.Fh).lockOptions.applyToLock(lock)
-	return fs.getHandle(input.Fh), lock, fs.translateLockRange(request.id, lock)
+	return fs.getHandle(input.Fh), lock, fs.translateLockRange(request, fs.files.getState(input.Fh), lock)
 }
 
 func (fs *fileSystem) setLock(request request) error {

@@ -2,10 +2,14 @@ package fusefs
 
 import (
 	"fmt"
+	"io"
 	"math"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -33,23 +37,41 @@ func (file *openFile) translateOffset(kernelOffset uint64) (uint64, error) {
 	}
 }
 
-// translateLockRange corrects a range that the kernel has derived from the marker, as it does for SEEK_END.
-func (fs *fileSystem) translateLockRange(file uint64, lock *pb.Lock) error {
-	marker := fs.cache.GetMarker(file)
-	isNearMarker := func(offset uint64) bool {
-		return marker != 0 && max(offset, marker)-min(offset, marker) <= fragment.MaxFileSize
-	}
-	if !isNearMarker(lock.Start) {
+// translateLockRange corrects a range that the kernel has derived from its own size of the file, as it does for SEEK_END.
+func (fs *fileSystem) translateLockRange(request request, file *openFile, lock *pb.Lock) error {
+	kernelSize, isFromEnd := fs.findLockBase(request, file, lock)
+	if !isFromEnd {
 		return nil
 	}
-	attributes, err := fs.backend.GetAttributes(uninterruptible, file)
+	attributes, err := fs.backend.GetAttributes(uninterruptible, request.id)
 	if err != nil {
 		return err
-	} else if lock.Start+attributes.Size < marker {
+	} else if lock.Start+attributes.Size < kernelSize {
 		return syscall.EINVAL
 	}
-	if lock.Start += attributes.Size - marker; lock.End != math.MaxInt64 {
-		lock.End += attributes.Size - marker
+	if lock.Start += attributes.Size - kernelSize; lock.End != math.MaxInt64 {
+		lock.End += attributes.Size - kernelSize
 	}
 	return nil
+}
+
+// findLockBase returns the size that the kernel has added to the range of lock, if that is known to have been the marker or may be outdated.
+func (fs *fileSystem) findLockBase(request request, file *openFile, lock *pb.Lock) (kernelSize uint64, isFromEnd bool) {
+	if marker := fs.cache.GetMarker(request.id); marker != 0 && max(lock.Start, marker)-min(lock.Start, marker) <= fragment.MaxFileSize {
+		return marker, true
+	} else if lock.IsFlock || !file.kind.NeedsNoLease || !file.kind.IsAppending { // A recall gives the other handles the marker.
+		return 0, false
+	}
+	thread := procfs.Thread(request.Pid)
+	call, err := thread.ReadSystemCall()
+	var argument struct { // This is the start of struct flock.
+		Type, Whence  int16
+		_             int32
+		Start, Length int64
+	}
+	if err != nil || call.MayBe32Bit || call.Number != unix.SYS_FCNTL ||
+		fs.device.UseOwnMount(func(string) error { return thread.ReadValue(call.Arguments[2], &argument) }) != nil {
+		return 0, false
+	}
+	return lock.Start - uint64(argument.Start+min(argument.Length, 0)), argument.Whence == io.SeekEnd
 }

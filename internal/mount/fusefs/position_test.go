@@ -46,3 +46,20 @@ func TestPositionalWriteAtTheMarkerFails(t *testing.T) {
 	}
 	mount.expectContent("file", "ab")
 }
+
+func TestLockFromTheEndOfAnAppendOnlyDescriptorFollowsARemoteChange(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the mount needs root to read the system call of another process")
+	}
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.addFile("file", "abc")
+	file := mount.openFile("file", os.O_WRONLY|os.O_APPEND)
+	mount.writeRemotely("file", "abcde")
+	for _, lock := range []unix.Flock_t{{Whence: io.SeekEnd, Start: -2, Len: 2}, {Whence: io.SeekEnd, Len: -2}, {Start: 3, Len: 2}} {
+		lock.Type = unix.F_WRLCK
+		if err := unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock); err != nil || lock.Start != 3 || lock.Len != 2 {
+			t.Errorf("the lock has %d bytes at %d (error %v), expected 2 at 3", lock.Len, lock.Start, err)
+		}
+	}
+}
