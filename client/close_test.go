@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -161,4 +162,36 @@ func TestLockWithAnEndedContextKeepsTheEarlierLock(t *testing.T) {
 	cancel()
 	requireError(t, first.Lock(ended, client.LockExclusive), context.Canceled)
 	requireError(t, second.TryLock(client.LockExclusive), syscall.EAGAIN)
+}
+
+func TestCreateDuringCloseLeavesNoWriteLease(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Options{SiteCount: 1, ShardCount: 2}), t.Context()
+	closed, err := client.Dial(getConfig(cluster, 1), client.Options{})
+	requireSuccess(t, err)
+	_, err = openFile(t, closed, "/frame", os.O_WRONLY|os.O_CREATE).Write(make([]byte, 8<<20))
+	requireSuccess(t, err)
+	var creators sync.WaitGroup
+	lastPaths := make([]string, 8)
+	for index := range lastPaths {
+		creators.Go(func() {
+			for count := 0; ; count++ {
+				path := fmt.Sprint("/log", index, "-", count)
+				if _, err := closed.Create(ctx, path); err != nil {
+					return
+				}
+				lastPaths[index] = path
+			}
+		})
+	}
+	time.Sleep(100 * time.Millisecond)
+	requireSuccess(t, closed.Close(ctx))
+	creators.Wait()
+	reader := dialSite(t, cluster, 1)
+	for _, path := range lastPaths {
+		start := time.Now()
+		if _, err := reader.Stat(ctx, cmp.Or(path, "/")); err != nil || time.Since(start) > lease.Duration {
+			t.Fatalf("Stat of %q returned %v after %v, expected no wait for a lease", path, err, time.Since(start))
+		}
+	}
 }

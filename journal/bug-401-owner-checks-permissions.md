@@ -26,7 +26,8 @@ set-ID bits by `chmod`, as by a write.
 
 **Open: the new owner's `fchmod` on an older descriptor gives `EPERM`** until the mount has refreshed the kernel's owner (`guards/new_owner_cannot_fchmod`, on Linux 7.3). It is a false refusal and changes nothing.
 `fuse_do_setattr` (`fs/fuse/dir.c`) calls `setattr_prepare` with the cached owner before any request, however old the attributes are, and skips that only without `default_permissions`.
-The kernel holds one owner, so before the `chown` has committed no value is right for both outcomes, and afterwards a third mount can already see it. Without `default_permissions`, the kernel would
+With the mount stopped by `SIGSTOP`, another mount's `chown` returned, and 10 s later the new owner's `fchmod` gave `EPERM` in 74 µs. No reply or notification
+of a mount can therefore prevent it, unless a `chown` waits for paused mounts without limit. The kernel holds one owner, so before the `chown` has committed no value is right for both outcomes, and afterwards a third mount can already see it. Without `default_permissions`, the kernel would
 walk cached names unchecked, so no name in a private directory could have a timeout, and it would open FIFOs, sockets and device nodes without any check or request. That trades a false refusal for a false grant.
 
 **Cost.** One read of `/proc` per change, and two for a caller with capabilities. A removal from another user's sticky directory reads the child first.

@@ -1,6 +1,6 @@
 # Bug 425: a lock waiter that handled a periodic signal never got a contended lock
 
-**Found by** the independent tester of the clients (a model). Four jobs took a lock in turns. A fifth with a timer of 0.5 s and `SA_RESTART` still waited after 30 s.
+**Found by** the independent tester of the clients (a model). Four jobs took a lock in turns. A fifth with a timer of 0.5 s and `SA_RESTART` still waited after 30 s. Two with a timer below the round trip never got a free lock.
 
 **Cause.** The kernel interrupts the request at each signal, and sends a new one. Since the [fix of 424](bug-424-abandoned-lock-waiters.md), each interruption gave the position up.
 
@@ -11,4 +11,4 @@ so a signal in each round trip does not prevent it.
 
 **Cost.** A restarted request that then gives up delays the next waiter by 250 ms. A signal handler that runs longer than that loses the position.
 
-**Tests:** `TestRestartedWaiterKeepsItsPosition` (failed three of three runs before, on Linux 7.3); `clients/signalled_lock_waiter_starves`.
+**Tests:** `TestRestartedWaiterKeepsItsPosition` (failed three of three runs before, on Linux 7.3); `clients/signalled_lock_waiter_starves`, `clients/signalled_waiters_never_get_free_lock`.

@@ -31,6 +31,8 @@ type deadlineClient struct {
 	record    []string
 	// unknownCount is the number of calls without a result.
 	unknownCount int
+	// replacementCounts counts the renames whose source and target have existed for certain, by whether they had no result.
+	replacementCounts map[bool]int
 }
 
 func (user *deadlineClient) getPath(index int) string { return fmt.Sprint(user.directory, "/", index) }
@@ -96,7 +98,11 @@ func (user *deadlineClient) runRandomCall(ctx context.Context) error {
 			return state, nil
 		})
 	case 3:
-		return user.recordCall(fmt.Sprint("rename ", index, target), user.Rename(ctx, user.getPath(index), user.getPath(target)), func(state directoryState) (directoryState, error) {
+		err := user.Rename(ctx, user.getPath(index), user.getPath(target))
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(user.states)), func(state directoryState) bool { return state[index] == "" || state[target] == "" }) {
+			user.replacementCounts[errors.Is(err, context.DeadlineExceeded)]++
+		}
+		return user.recordCall(fmt.Sprint("rename ", index, target), err, func(state directoryState) (directoryState, error) {
 			if state[index] == "" {
 				return state, fs.ErrNotExist
 			}
@@ -121,7 +127,7 @@ func TestCallsWithDeadlinesNeverTakeEffectLate(t *testing.T) {
 		mount := sites[index%len(sites)].Mounts[0]
 		dialled, err := client.Dial(client.Config{ClusterFile: mount.ClusterPath, CertificateFile: mount.CertificatePath}, client.Options{})
 		harness.RequireNoError(t, err)
-		user := &deadlineClient{Client: dialled, directory: fmt.Sprint("shot/", index), random: rand.New(rand.NewPCG(1, uint64(index))), states: map[directoryState]bool{{}: true}}
+		user := &deadlineClient{Client: dialled, directory: fmt.Sprint("shot/", index), random: rand.New(rand.NewPCG(1, uint64(index))), states: map[directoryState]bool{{}: true}, replacementCounts: map[bool]int{}}
 		users[index] = user
 		harness.RequireNoError(t, user.Mkdir(t.Context(), user.directory, 0o755))
 		group.Go(func() (err error) {
@@ -146,7 +152,10 @@ func TestCallsWithDeadlinesNeverTakeEffectLate(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	close(isDone)
 	harness.RequireNoError(t, group.Wait())
+	var replacementCount, unknownReplacementCount int
 	for _, user := range users {
+		replacementCount += user.replacementCounts[false]
+		unknownReplacementCount += user.replacementCounts[true]
 		t.Logf("%s: %d calls, %d without a result", user.directory, len(user.record), user.unknownCount)
 		if user.unknownCount == 0 || user.unknownCount == len(user.record) {
 			t.Errorf("%s needs calls with and without a result", user.directory)
@@ -155,5 +164,9 @@ func TestCallsWithDeadlinesNeverTakeEffectLate(t *testing.T) {
 			content, err := os.ReadFile(cluster.GetPath("vancouver-1", user.getPath(index)))
 			harness.RequireNoError(t, user.recordRead(index, content, err))
 		}
+	}
+	t.Logf("renames onto an existing file: %d with a result, %d without", replacementCount, unknownReplacementCount)
+	if replacementCount == 0 || unknownReplacementCount == 0 {
+		t.Error("the history needs both kinds")
 	}
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
-var differentialSeedCount = flag.Uint64("differential-seeds", 60, "the number of seeds of TestCallsMatchALocalDisk")
+var differentialSeedCount = flag.Uint64("differential-seeds", 60, "the number of seeds of each comparison with a local disk")
 
 // userCall is one system call of a user, on paths below a directory.
 type userCall struct {
@@ -48,8 +48,8 @@ func drawName(random *rand.Rand) string {
 }
 
 // drawNameCall returns a call that Linux makes atomically, from the lookup of its last names on.
-func drawNameCall(random *rand.Rand) (description string, run func(int) error) {
-	name, other := drawName(random), drawName(random)
+func drawNameCall(random *rand.Rand, drawPath func(*rand.Rand) string) (description string, run func(int) error) {
+	name, other := drawPath(random), drawPath(random)
 	switch random.IntN(8) {
 	case 0:
 		return "mkdir " + name, func(directory int) error { return unix.Mkdirat(directory, name, 0o755) }
@@ -81,6 +81,68 @@ func drawInodeCall(random *rand.Rand, name string) (description string, run func
 	return fmt.Sprintf("open %s %#o", name, flags), func(directory int) error { return openAndClose(directory, name, flags) }
 }
 
+func drawNestedName(random *rand.Rand) string {
+	return drawElement(random, "open", "sticky") + drawElement(random, "/x", "/y", "/x", "/y", "/d", "/d", "/d/x", "/d/d", "/y/x", "/d/../x")
+}
+
+// drawPathCall returns a call on paths that can pass through moved directories and symbolic links.
+func drawPathCall(random *rand.Rand) (description string, run func(int) error) {
+	name, other := drawNestedName(random), drawNestedName(random)
+	getPath := func(directory int) string { return fmt.Sprint("/proc/thread-self/fd/", directory, "/", name) }
+	switch random.IntN(12) {
+	case 0:
+		return "link " + name + " " + other, func(directory int) error { return unix.Linkat(directory, name, directory, other, 0) }
+	case 1:
+		target := drawElement(random, "x", "d", ".")
+		return "symlink " + target + " " + name, func(directory int) error { return unix.Symlinkat(target, directory, name) }
+	case 2:
+		size := random.Int64N(4)
+		return fmt.Sprint("truncate ", name, " ", size), func(directory int) error { return unix.Truncate(getPath(directory), size) }
+	case 3:
+		flags := drawElement(random, 0, unix.XATTR_CREATE, unix.XATTR_REPLACE)
+		return fmt.Sprint("setxattr ", name, " ", flags), func(directory int) error { return unix.Setxattr(getPath(directory), "user.a", []byte("1"), flags) }
+	case 4:
+		flags := drawElement(random, unix.O_CREAT, unix.O_TRUNC, unix.O_CREAT|unix.O_APPEND) | unix.O_WRONLY
+		return fmt.Sprintf("write %s %#o", name, flags), func(directory int) error {
+			descriptor, err := unix.Openat(directory, name, flags|unix.O_CLOEXEC, 0o2775)
+			if err != nil {
+				return err
+			}
+			_, err = unix.Write(descriptor, []byte("333"))
+			return errors.Join(err, unix.Close(descriptor))
+		}
+	case 5, 6:
+		return drawInodeCall(random, name)
+	}
+	return drawNameCall(random, drawNestedName)
+}
+
+// drawPathScenario is drawScenario with a longer history of more kinds of call. Its concurrent calls also move directories.
+func drawPathScenario(seed uint64) (serial, concurrent []userCall) {
+	const serialCount = 40
+	random := rand.New(rand.NewPCG(seed, 1))
+	for _, name := range []string{"open/d", "open/d/d", "sticky/d"} {
+		mode := drawElement[uint32](random, 0o777, 0o2777, 0o1777)
+		serial = append(serial, userCall{description: fmt.Sprintf("mkdir %s %o", name, mode), uid: firstUID, run: func(directory int) error {
+			return errors.Join(unix.Mkdirat(directory, name, 0), unix.Fchmodat(directory, name, mode, 0))
+		}})
+	}
+	for range serialCount {
+		description, run := drawPathCall(random)
+		serial = append(serial, drawUserCall(random, description, run))
+	}
+	for range 2 + random.IntN(2) {
+		description, run := drawNameCall(random, func(random *rand.Rand) string { return drawElement(random, "open/d", "sticky/d", drawName(random)) })
+		concurrent = append(concurrent, drawUserCall(random, description, run))
+	}
+	return serial, concurrent
+}
+
+func drawUserCall(random *rand.Rand, description string, run func(int) error) userCall {
+	const mountCount, maxDelay = 2, 10 * time.Millisecond
+	return userCall{description, drawElement[uintptr](random, 0, firstUID, secondUID), random.IntN(mountCount), time.Duration(random.Int64N(int64(maxDelay))), run}
+}
+
 func openAndClose(directory int, name string, flags int) error {
 	descriptor, err := unix.Openat(directory, name, flags|unix.O_CLOEXEC, 0o644)
 	if err != nil {
@@ -91,12 +153,10 @@ func openAndClose(directory int, name string, flags int) error {
 
 // drawScenario returns calls that run one after the other, and then two or three that run concurrently.
 func drawScenario(seed uint64) (serial, concurrent []userCall) {
-	const serialCount, mountCount, maxDelay = 12, 2, 10 * time.Millisecond
+	const serialCount = 12
 	random := rand.New(rand.NewPCG(seed, 0))
 	isOnOneFile, hasRival := seed%3 == 0, seed%3 == 1
-	newCall := func(description string, run func(int) error) userCall {
-		return userCall{description, drawElement[uintptr](random, 0, firstUID, secondUID), random.IntN(mountCount), time.Duration(random.Int64N(int64(maxDelay))), run}
-	}
+	newCall := func(description string, run func(int) error) userCall { return drawUserCall(random, description, run) }
 	for range serialCount {
 		switch {
 		case isOnOneFile:
@@ -104,14 +164,14 @@ func drawScenario(seed uint64) (serial, concurrent []userCall) {
 		case random.IntN(3) == 0:
 			serial = append(serial, newCall(drawInodeCall(random, drawElement(random, "file", drawName(random)))))
 		default:
-			serial = append(serial, newCall(drawNameCall(random)))
+			serial = append(serial, newCall(drawNameCall(random, drawName)))
 		}
 	}
 	for range 2 + random.IntN(2) {
 		if isOnOneFile {
 			concurrent = append(concurrent, newCall(drawInodeCall(random, "file")))
 		} else {
-			concurrent = append(concurrent, newCall(drawNameCall(random)))
+			concurrent = append(concurrent, newCall(drawNameCall(random, drawName)))
 		}
 	}
 	if hasRival { // Root makes one call at both mounts.
@@ -130,16 +190,16 @@ func createScenarioTree(t *testing.T, path string) {
 	))
 }
 
-// describeOutcome returns results, and the names, modes, owners and file sizes below root.
+// describeOutcome returns results, and the names, modes, owners, and files' sizes and link counts below root.
 func describeOutcome(t *testing.T, root string, results []error) string {
 	lines := []string{fmt.Sprint(results)}
 	harness.RequireNoError(t, filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
 		if err == nil {
 			status := *info.Sys().(*syscall.Stat_t)
 			if info.IsDir() {
-				status.Size = 0
+				status.Size, status.Nlink = 0, 0
 			}
-			lines = append(lines, fmt.Sprintf("%s %o %d:%d %d", strings.TrimPrefix(path, root), status.Mode, status.Uid, status.Gid, status.Size))
+			lines = append(lines, fmt.Sprintf("%s %o %d:%d %d %d", strings.TrimPrefix(path, root), status.Mode, status.Uid, status.Gid, status.Size, status.Nlink))
 		}
 		return err
 	}))
@@ -176,7 +236,11 @@ func listLocalOutcomes(t *testing.T, serial, concurrent []userCall) (outcomes []
 	return outcomes
 }
 
-func TestCallsMatchALocalDisk(t *testing.T) {
+func TestCallsMatchALocalDisk(t *testing.T) { compareWithLocalDisk(t, drawScenario) }
+
+func TestPathCallsMatchALocalDisk(t *testing.T) { compareWithLocalDisk(t, drawPathScenario) }
+
+func compareWithLocalDisk(t *testing.T, drawCalls func(seed uint64) (serial, concurrent []userCall)) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can act as other users")
 	}
@@ -184,7 +248,7 @@ func TestCallsMatchALocalDisk(t *testing.T) {
 	for seed := range *differentialSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			cluster.ResetHangTimeout()
-			serial, concurrent := drawScenario(seed)
+			serial, concurrent := drawCalls(seed)
 			roots := []string{cluster.GetPath("vancouver-1", fmt.Sprint(seed)), cluster.GetPath("tokyo-1", fmt.Sprint(seed))}
 			createScenarioTree(t, roots[0])
 			directories := []*os.File{openTestFile(t, roots[0], os.O_RDONLY), openTestFile(t, roots[1], os.O_RDONLY)}

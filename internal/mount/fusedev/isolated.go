@@ -15,7 +15,8 @@ func (device *Device) UseOwnMount(use func(mountPoint string) error) error {
 	return device.runIsolated(false, use)
 }
 
-// UseOwnRoot is UseOwnMount with a path of the root that can be a symbolic link, and that a lazy unmount after RetainRoot leaves valid.
+// UseOwnRoot is UseOwnMount with a path of the root that can be a symbolic link, and that stays valid if the mount is moved,
+// and after a lazy unmount that follows RetainRoot.
 func (device *Device) UseOwnRoot(use func(rootPath string) error) error {
 	return device.runIsolated(true, use)
 }
@@ -35,12 +36,18 @@ func (device *Device) runIsolated(usesClone bool, use func(rootPath string) erro
 			rootPath, err = device.isolateThread(usesClone)
 			return err
 		})
-		if err == nil {
+		if err == nil && usesClone && rootPath == device.mountPoint {
+			err = device.useRoot(func(root int) error { return use(formatDescriptorPath(root)) })
+		} else if err == nil {
 			err = use(rootPath)
 		}
 		result <- err
 	}()
 	return <-result
+}
+
+func formatDescriptorPath(descriptor int) string {
+	return "/proc/thread-self/fd/" + strconv.Itoa(descriptor)
 }
 
 func (device *Device) isolateThread(usesClone bool) (rootPath string, err error) {
@@ -53,7 +60,7 @@ func (device *Device) isolateThread(usesClone bool) (rootPath string, err error)
 	}
 	rootPath, unused := device.mountPoint, append([]int{device.descriptor, device.relayDescriptor}, device.clones...)
 	if hasClone && usesClone {
-		rootPath = "/proc/thread-self/fd/" + strconv.Itoa(cloneDescriptor)
+		rootPath = formatDescriptorPath(cloneDescriptor)
 	} else if hasClone {
 		unused = append(unused, cloneDescriptor)
 	}

@@ -1,10 +1,13 @@
 package fusedev
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 )
 
 // cloneCloseDelay keeps a program that opens one file at a time from cloning the mount for each.
@@ -30,16 +33,40 @@ func (device *Device) RetainRoot() {
 		return
 	}
 	clone.isAttempted = true
-	descriptor, err := unix.OpenTree(unix.AT_FDCWD, device.mountPoint, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_NO_AUTOMOUNT)
+	clone.isOpen = device.useRoot(func(root int) (err error) {
+		clone.descriptor, err = unix.OpenTree(root, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH)
+		return err
+	}) == nil
+}
+
+// useRoot calls use with an O_PATH descriptor of the root. If the mount point no longer shows that, it tries the other mounts of the file system.
+func (device *Device) useRoot(use func(root int) error) error {
+	root, isOpen := device.openRoot(device.mountPoint)
+	if !isOpen {
+		for path := range procfs.IterateRootPaths(device.major, device.minor) {
+			if root, isOpen = device.openRoot(path); isOpen {
+				break
+			}
+		}
+	}
+	if !isOpen {
+		return fmt.Errorf("neither %q nor another mount point shows the root: %w", device.mountPoint, unix.ENOENT)
+	}
+	defer func() { _ = unix.Close(root) }() // An O_PATH descriptor has nothing to flush.
+	return use(root)
+}
+
+func (device *Device) openRoot(path string) (root int, isOpen bool) {
+	root, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return
+		return 0, false
 	}
 	var status unix.Statx_t
-	err = unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status)
-	clone.descriptor, clone.isOpen = descriptor, err == nil && int(status.Dev_major) == device.major && int(status.Dev_minor) == device.minor
-	if !clone.isOpen { // The mount point shows another file system.
-		_ = unix.Close(descriptor) // An O_PATH descriptor has nothing to flush.
+	err = unix.Statx(root, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status)
+	if isOpen = err == nil && int(status.Dev_major) == device.major && int(status.Dev_minor) == device.minor; !isOpen {
+		_ = unix.Close(root) // An O_PATH descriptor has nothing to flush.
 	}
+	return root, isOpen
 }
 
 // ReleaseRoot is the inverse of RetainRoot.

@@ -123,6 +123,9 @@ func (request *Request) Detach(wait func(context.Context) syscall.Errno) {
 	server.goroutines.Go(func() {
 		defer cancel()
 		errno := wait(ctx)
+		if errno == syscall.EINTR && server.ctx.Err() != nil { // Without a signal, the kernel would return its internal ERESTARTSYS.
+			errno = syscall.ENOTCONN
+		}
 		server.interrupts.removeRequest(unique)
 		_, err := unix.Write(descriptor, getBytes(&fuse.OutHeader{Length: uint32(outHeaderSize), Status: -int32(errno), Unique: unique}))
 		server.checkReply(err)

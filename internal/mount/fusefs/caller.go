@@ -73,6 +73,14 @@ func (tracker *retryTracker) recordRetry(thread uint32, name string) {
 	tracker.retries[thread] = retry{time.Now(), name}
 }
 
+// mayBeRepetition reports whether the call of thread, which is not 0, may be the kernel's repetition after a failed lookup or check.
+func (tracker *retryTracker) mayBeRepetition(thread uint32) bool {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	previous := tracker.retries[thread]
+	return previous.name == "" && time.Since(previous.staleTime) <= retryDuration || time.Since(tracker.overflowTime) <= retryDuration
+}
+
 // takeRetry reports whether the kernel will repeat thread's mutation of name if it is answered with
 // ESTALE. Thread 0 stands for all that are in another PID namespace.
 func (tracker *retryTracker) takeRetry(thread uint32, name string) bool {

@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -16,6 +18,9 @@ import (
 // dotEntryCount is the number of offsets that "." and ".." take.
 const dotEntryCount = 2
 
+// maxOpenRetryDelay separates the attempts to open a directory that is open under another node ID.
+const maxOpenRetryDelay = 10 * time.Millisecond
+
 // openDirectory has no lock, because the kernel serialises the reads of one handle.
 type openDirectory struct {
 	openedAt clock.Instant
@@ -28,12 +33,30 @@ type openDirectory struct {
 
 func (fs *fileSystem) openDirectory(request request) error {
 	handle, directory := fs.directories.addHandle(request.Unique, request.NodeId)
+	// The kernel keeps the locks of a directory in its inode, so those of two node IDs would not exclude each other.
+	for deadline := time.Now().Add(refreshTimeout); fs.isOpenAsOtherNode(request); {
+		if fs.directories.removeHandle(handle); time.Now().After(deadline) {
+			return syscall.ESTALE
+		}
+		time.Sleep(rand.N(maxOpenRetryDelay))
+		handle, directory = fs.directories.addHandle(request.Unique, request.NodeId)
+	}
 	output := fusedev.NewOutput[fuse.OpenOut](request.Request)
 	output.Fh, directory.openedAt = handle, clock.Now()
 	if fragment.IsSealed(request.id) && !fragment.IsSealedRoot(request.id) { // A rename changes the ".." of a root.
 		output.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
 	}
 	return nil
+}
+
+func (fs *fileSystem) isOpenAsOtherNode(request request) bool {
+	nodeIDs := fs.cache.ListAliasedNodeIDs(request.id)
+	if len(nodeIDs) == 0 {
+		return false
+	}
+	isOpen := map[uint64]bool{}
+	fs.directories.addNodeIDs(isOpen)
+	return slices.ContainsFunc(nodeIDs, func(nodeID uint64) bool { return nodeID != request.NodeId && isOpen[nodeID] })
 }
 
 func (fs *fileSystem) releaseDirectory(request request) error {

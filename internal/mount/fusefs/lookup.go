@@ -20,7 +20,11 @@ func (fs *fileSystem) lookUpName(request request) error {
 	if fs.serveLockProbe(request, name.Name) {
 		return syscall.ENOENT
 	}
+	if err := fs.checkRenameAncestry(request); err != nil {
+		return err
+	}
 	kernelName := request.getKernelName(name.Name)
+	fs.waitForRelocation(request, fs.cache.GetDentryNodeID(kernelName))
 	lookup := fs.cache.BeginLookup(kernelName, request.Pid)
 	var entry volume.Entry
 	var mayCache bool

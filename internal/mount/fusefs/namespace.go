@@ -169,6 +169,9 @@ func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNod
 	target.Name, _ = fusedev.CutName(targetName)
 	fs.cache.AddLocker(target.Directory, 1)
 	defer fs.cache.AddLocker(target.Directory, -1)
+	if targetNodeID != request.NodeId {
+		defer fs.yieldToRelocation(request)
+	}
 	from, to := request.getKernelName(source.Name), kernelcache.Name{DirectoryNodeID: targetNodeID, Name: target.Name}
 	fs.cache.RecordLock(targetNodeID)
 	ctx, replaced := uninterruptible, fs.cache.EndLookups(request.Pid, to)

@@ -35,9 +35,18 @@ var errPlaceholder = fmt.Errorf("another mount has just renamed the file: %w", s
 
 // replyPlaceholder answers lookup, which has found child.
 func (fs *fileSystem) replyPlaceholder(lookupRequest request, lookup kernelcache.Lookup, child *volume.Attributes) {
+	attributes, nodeID := convertAttributes(child), lookup.FindPlaceholder(child.ID)
 	lookup.Finish(0)
-	attributes := convertAttributes(child)
-	nodeID := fs.internalNames.addPlaceholder(fragment.IsDirectory(child.ID), func(request request) error {
+	// With two inodes, the kernel would check the permissions of a rename onto the same name, which needs none.
+	if nodeID == 0 || !isRenameCall(lookupRequest.readSystemCall()) {
+		nodeID = fs.addPlaceholder(lookup, attributes)
+	}
+	lookup.RecordPlaceholder(child.ID, nodeID)
+	*fusedev.NewOutput[fuse.EntryOut](lookupRequest.Request) = fuse.EntryOut{NodeId: nodeID, Attr: attributes}
+}
+
+func (fs *fileSystem) addPlaceholder(lookup kernelcache.Lookup, attributes fuse.Attr) (nodeID uint64) {
+	return fs.internalNames.addPlaceholder(fragment.IsDirectory(attributes.Ino), func(request request) error {
 		// The kernel makes no inode from the reply to a revalidation, which is the only LOOKUP without the lock.
 		lookup.RecordLocked()
 		if request.Opcode == fusedev.OpGetattr && isRenameCall(request.readSystemCall()) { // It checks a directory that changes its parent.
@@ -47,7 +56,6 @@ func (fs *fileSystem) replyPlaceholder(lookupRequest request, lookup kernelcache
 		fs.retries.recordRetry(request.Pid, "")
 		return errPlaceholder
 	})
-	*fusedev.NewOutput[fuse.EntryOut](lookupRequest.Request) = fuse.EntryOut{NodeId: nodeID, Attr: attributes}
 }
 
 // probeDirectoryLock looks a new name up in the directory nodeID, which takes its shared lock. It returns when that
@@ -57,42 +65,59 @@ func (fs *fileSystem) probeDirectoryLock(nodeID uint64) {
 	if !isKnown {
 		return
 	}
-	fs.runUnlessBlocked(func(mountPoint string) error {
+	_ = fs.startOwnCall(func(mountPoint string) error {
 		descriptor, err := openBelow(mountPoint, filepath.Join(path, lockProbePrefix+rand.Text()))
 		if err != nil {
 			return err
 		}
 		return unix.Close(descriptor)
-	})
+	}).waitUnlessBlocked(refreshTimeout)
 }
 
-// runUnlessBlocked starts useOwnMount, and waits for at most refreshTimeout. It returns early, with true, if
-// makeCalls waits for a lock of the kernel, which the requester may hold.
-func (fs *fileSystem) runUnlessBlocked(makeCalls func(mountPoint string) error) (isBlocked bool) {
-	var thread atomic.Uint32
-	done := make(chan error, 1)
+// ownCall is a run of useOwnMount. err is valid once done is closed.
+type ownCall struct {
+	thread atomic.Pointer[procfs.OwnThread]
+	done   chan struct{}
+	err    error
+}
+
+var (
+	errOwnCallBlocked = fmt.Errorf("a call of the mount itself waits for a lock of the kernel: %w", syscall.ESTALE)
+	errOwnCallTimeout = fmt.Errorf("a call of the mount itself has timed out: %w", syscall.ESTALE)
+)
+
+func (fs *fileSystem) startOwnCall(makeCalls func(mountPoint string) error) *ownCall {
+	call := &ownCall{done: make(chan struct{})}
 	go func() {
-		done <- fs.useOwnMount(func(mountPoint string) error {
-			thread.Store(uint32(unix.Gettid()))
+		defer close(call.done)
+		call.err = fs.useOwnMount(func(mountPoint string) error {
+			if thread, err := procfs.GetOwnThread(); err == nil {
+				call.thread.Store(&thread)
+			}
 			return makeCalls(mountPoint)
 		})
+		if call.err != nil && !errors.Is(call.err, syscall.ENOENT) { // The name of a probe is missing.
+			fs.logger.Debug("cannot look a name up in the own mount", "error", call.err)
+		}
 	}()
-	for blockedCount, deadline := 0, time.Now().Add(refreshTimeout); time.Now().Before(deadline); {
+	return call
+}
+
+// waitUnlessBlocked returns the result of call, errOwnCallTimeout, or errOwnCallBlocked if call waits for a lock that the requester may hold.
+func (call *ownCall) waitUnlessBlocked(timeout time.Duration) error {
+	for blockedCount, deadline := 0, time.Now().Add(timeout); time.Now().Before(deadline); {
 		select {
-		case err := <-done:
-			if err != nil && !errors.Is(err, syscall.ENOENT) { // The name of a probe is missing.
-				fs.logger.Debug("cannot look a name up in the own mount", "error", err)
-			}
-			return false
+		case <-call.done:
+			return call.err
 		case <-time.After(blockedPollInterval):
 		}
-		if !procfs.IsOwnThreadBlocked(int(thread.Load())) {
+		if thread := call.thread.Load(); thread == nil || !thread.IsBlocked() {
 			blockedCount = 0
 		} else if blockedCount++; blockedCount == blockedPollCount {
-			return true
+			return errOwnCallBlocked
 		}
 	}
-	return false
+	return errOwnCallTimeout
 }
 
 // serveLockProbe reports whether request is the LOOKUP of a probe, whose name is missing.

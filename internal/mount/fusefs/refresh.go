@@ -35,9 +35,9 @@ type permissionRefresher struct {
 	runs singleflight.Group
 	// threads has the IDs of those that make the calls.
 	threads sync.Map
-	// relocations maps each temporary name to its relocation.
+	// relocations maps each temporary name to its *relocation.
 	relocations sync.Map
-	// awaitedRelocations has the channels of delayRepetition, by thread.
+	// awaitedRelocations maps a repetitionKey to its awaitedRelocation.
 	awaitedRelocations sync.Map
 }
 
@@ -49,23 +49,26 @@ func (refresher *permissionRefresher) isOwnRequest(request request) bool {
 // fetchRefreshed is fetch for a GETATTR that may be a permission check, which also precedes each step to "..". It first
 // makes the kernel store new permissions, and move a directory that has a new name.
 func (fs *fileSystem) fetchRefreshed(request request, fetch func() (volume.Attributes, error)) (volume.Attributes, error) {
-	fs.waitForRelocation(request)
+	fs.waitForRelocation(request, request.NodeId)
 	attributes, err := fetch()
 	if err != nil || fs.refresher.isOwnRequest(request) {
 		return attributes, err
 	}
-	hasWaited := fs.followDirectory(request.NodeId, &attributes)
-	if fs.cache.MayIgnorePermissions(request.NodeId, &attributes) && !request.isStat() {
-		fs.refreshPermissions(request.NodeId, attributes)
-	} else if !hasWaited {
+	if fs.needsFollowing(request.NodeId, &attributes) {
+		if attributes, err = fs.fetchFollowed(request, attributes, fetch); err != nil {
+			return attributes, err
+		}
+	}
+	if !fs.cache.MayIgnorePermissions(request.NodeId, &attributes) || request.isStat() {
 		return attributes, nil
 	}
+	fs.refreshPermissions(request.NodeId, attributes)
 	return fetch()
 }
 
-// useOwnMount is Device.UseOwnMount for calls whose requests isOwnRequest recognises.
+// useOwnMount is Device.UseOwnRoot for calls whose requests isOwnRequest recognises.
 func (fs *fileSystem) useOwnMount(makeCalls func(mountPoint string) error) error {
-	return fs.device.UseOwnMount(func(mountPoint string) error {
+	return fs.device.UseOwnRoot(func(mountPoint string) error {
 		thread := uint32(unix.Gettid())
 		fs.refresher.threads.Store(thread, nil)
 		defer fs.refresher.threads.Delete(thread)
@@ -73,21 +76,23 @@ func (fs *fileSystem) useOwnMount(makeCalls func(mountPoint string) error) error
 	})
 }
 
-// runOwnCalls runs makeCalls, or joins the run with the same key. It waits for at most refreshTimeout.
-func (fs *fileSystem) runOwnCalls(key string, makeCalls func(mountPoint string) error) {
+// runOwnCalls runs makeCalls, or joins the run with the same key. It returns the result, or errOwnCallTimeout after timeout.
+func (fs *fileSystem) runOwnCalls(key string, timeout time.Duration, makeCalls func(mountPoint string) error) error {
 	done := fs.refresher.runs.DoChan(key, func() (any, error) { return nil, fs.useOwnMount(makeCalls) })
 	select {
 	case result := <-done:
 		if result.Err != nil {
 			fs.logger.Debug("cannot correct the kernel's copy of an inode", "error", result.Err)
 		}
-	case <-time.After(refreshTimeout):
+		return result.Err
+	case <-time.After(timeout):
+		return errOwnCallTimeout
 	}
 }
 
 // refreshPermissions makes the kernel's inode nodeID have the permissions of attributes, or later ones.
 func (fs *fileSystem) refreshPermissions(nodeID uint64, attributes volume.Attributes) {
-	fs.runOwnCalls(fmt.Sprint(nodeID, attributes.Mode, attributes.UID, attributes.GID), func(mountPoint string) error {
+	_ = fs.runOwnCalls(fmt.Sprint(nodeID, attributes.Mode, attributes.UID, attributes.GID), refreshTimeout, func(mountPoint string) error {
 		defer fs.cache.ConfirmPermissions(nodeID, &attributes)
 		return fs.storePermissions(mountPoint, nodeID, &attributes)
 	})
@@ -104,7 +109,7 @@ func (fs *fileSystem) storePermissions(mountPoint string, nodeID uint64, attribu
 	return errors.Join(err, unix.Close(descriptor))
 }
 
-// openKernelPath returns an O_PATH descriptor of nodeID, and the attributes that the kernel has for it. It must run in UseOwnMount.
+// openKernelPath returns an O_PATH descriptor of nodeID, and the attributes that the kernel has for it. It must run in useOwnMount.
 func (fs *fileSystem) openKernelPath(mountPoint string, nodeID uint64) (descriptor int, status unix.Statx_t, err error) {
 	path, isKnown := fs.cache.GetKernelPath(nodeID)
 	if !isKnown {
@@ -124,7 +129,12 @@ func (fs *fileSystem) openKernelPath(mountPoint string, nodeID uint64) (descript
 
 // openBelow opens path, a result of GetKernelPath, with O_PATH. It follows no symbolic link.
 func openBelow(mountPoint, path string) (int, error) {
-	descriptor, err := unix.Openat2(unix.AT_FDCWD, filepath.Join(mountPoint, path), &unix.OpenHow{
+	root, err := unix.Open(mountPoint, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, os.NewSyscallError("open", err)
+	}
+	defer func() { _ = unix.Close(root) }() // An O_PATH descriptor has nothing to flush.
+	descriptor, err := unix.Openat2(root, filepath.Clean(path), &unix.OpenHow{
 		Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS,
 	})
 	return descriptor, os.NewSyscallError("openat2", err)
@@ -150,11 +160,11 @@ func (fs *fileSystem) watchOwners(ctx context.Context) {
 		fs.cache.AddAncestors(workingDirectories, isOpen)
 		for nodeID := range isOpen {
 			id := fs.cache.GetFragmentID(nodeID)
-			if id == 0 || fragment.IsSealed(id) {
+			if id == 0 || fragment.IsSealed(id) && !fragment.IsSealedRoot(id) {
 				continue
 			}
 			current, isKnown := fs.backend.GetCachedAttributes(id)
-			if !isKnown && fs.backend.GetLeaseExpiry(id) == 0 {
+			if fragment.IsSealed(id) || !isKnown && fs.backend.GetLeaseExpiry(id) == 0 { // No lease covers the name of a sealed tree.
 				poll := polls[nodeID]
 				if clock.Now() >= poll.dueAt {
 					if poll.interval != 0 { // Most descriptors are closed or leased again by the second round.
@@ -165,11 +175,11 @@ func (fs *fileSystem) watchOwners(ctx context.Context) {
 				}
 				remaining[nodeID] = poll
 			}
-			if isKnown && fs.cache.HasOtherOwners(nodeID, &current) {
+			if isKnown && !current.IsSealed && fs.cache.HasOtherOwners(nodeID, &current) {
 				fs.refreshPermissions(nodeID, current)
 			}
-			if isKnown {
-				fs.followDirectory(nodeID, &current)
+			if isKnown && fs.needsFollowing(nodeID, &current) {
+				_ = fs.followDirectory(nodeID, current, refreshTimeout) // The next round repeats it.
 			}
 		}
 		polls = remaining

@@ -3,9 +3,11 @@ package fusefs
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,8 +24,14 @@ import (
 // with ESTALE unless the kernel gets the rename locks at once. So this process makes that lookup itself, under a temporary
 // name, and repeats it. The application's lookup then only renames the dentry within one parent, which needs no lock.
 
-// relocationRetryInterval separates the attempts to get the rename locks.
-const relocationRetryInterval = time.Millisecond
+const (
+	// relocationRetryInterval separates the attempts to get the rename locks.
+	relocationRetryInterval = time.Millisecond
+	// relocationTimeout outlasts one rename, which has its result or its refusal by then.
+	relocationTimeout = 5 * time.Second
+	// After starvationDelay, renames wait for a relocation. That is also the longest wait of a request that may hold its locks.
+	starvationDelay = 50 * time.Millisecond
+)
 
 // These are calls of x86-64. On arm64 they have no path.
 const mkdirCallNumber, rmdirCallNumber = 83, 84
@@ -32,76 +40,136 @@ const mkdirCallNumber, rmdirCallNumber = 83, 84
 type relocation struct {
 	nodeID     uint64
 	attributes volume.Attributes
+	startedAt  time.Time
+	// isDeferred states that the LOOKUP which has found the new parent has ended.
+	isDeferred atomic.Bool
+	// done is closed after the last attempt.
+	done chan struct{}
 }
 
 // relocateDirectory precedes the reply to a LOOKUP that has found child. If the kernel has that directory under another parent,
-// it moves the dentry. If that must wait for the requester, a directory in use moves after the reply. A change of the name then gets
-// errPlaceholder, and a call that the kernel repeats gets ESTALE. After any other failure, the directory gets a second node ID.
+// it moves the dentry. If the kernel's locks prevent that, the dentry moves after the reply. A change of the name then gets
+// errPlaceholder, and any other call gets ESTALE, after which the kernel repeats it. The directory gets a second node ID if this
+// process cannot use its mount, and instead of a failed call if no process is known to be in it.
 func (fs *fileSystem) relocateDirectory(request request, child *volume.Attributes) error {
 	nodeID := fs.cache.FindMovedNode(child.ID, request.NodeId)
-	// A rename has the locks for certain.
-	if nodeID == 0 || isRenameCall(request.readSystemCall()) && !fs.isInUse(nodeID) {
+	if nodeID == 0 {
 		return nil
 	}
 	parentPath, isKnown := fs.cache.GetKernelPath(request.NodeId)
 	if !isKnown {
 		return nil
 	}
-	name, parentNodeID := fs.addRelocation(nodeID, child), request.NodeId
-	var isDeferred atomic.Bool
-	done := make(chan struct{})
-	isBlocked := fs.runUnlessBlocked(func(mountPoint string) error {
-		defer close(done)
-		return fs.runRelocation(mountPoint, parentPath, name, func() {
-			if fs.cache.RecordRelocation(nodeID, parentNodeID); isDeferred.Load() {
-				go fs.followCurrentName(nodeID) // No lookup may be about to replace the temporary name.
-			}
-		})
+	name, moved := fs.addRelocation(nodeID, child)
+	parentNodeID := request.NodeId
+	call := fs.startOwnCall(func(mountPoint string) error {
+		return fs.runRelocation(mountPoint, parentPath, name, moved, func() { fs.cache.RecordRelocation(nodeID, parentNodeID) })
 	})
-	if isBlocked && fs.cache.FindMovedNode(child.ID, parentNodeID) != 0 && fs.isInUse(nodeID) {
-		isDeferred.Store(true)
-		switch call := request.readSystemCall(); {
-		case isRenameCall(call), hasCallNumber(call, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, mkdirCallNumber, rmdirCallNumber):
-			return errPlaceholder
-		case isStatCall(call), hasCallNumber(call, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CHDIR):
-			fs.delayRepetition(request, done)
-			return syscall.ESTALE
-		}
+	isInUse := sync.OnceValue(func() bool { return fs.refresher.isOwnRequest(request) || fs.isInUse(nodeID) })
+	err := call.waitUnlessBlocked(refreshTimeout)
+	// Once an unused dentry is dropped, the lookup needs no lock.
+	if errors.Is(err, errOwnCallTimeout) && (isInUse() || fs.cache.DropDirectoryDentry(nodeID)) {
+		err = call.waitUnlessBlocked(relocationTimeout - refreshTimeout)
 	}
-	fs.refresher.relocations.Delete(name)
-	return nil
+	if !errors.Is(err, syscall.ESTALE) || fs.cache.FindMovedNode(child.ID, parentNodeID) == 0 ||
+		(fs.mayBeRepetition(request, nodeID) || !errors.Is(err, errOwnCallBlocked)) && !isInUse() {
+		fs.refresher.relocations.Delete(name)
+		return nil
+	}
+	moved.isDeferred.Store(true)
+	go func() {
+		<-call.done
+		fs.followCurrentName(nodeID) // No lookup may be about to replace the temporary name.
+	}()
+	if systemCall := request.readSystemCall(); isRenameCall(systemCall) || hasCallNumber(systemCall, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, mkdirCallNumber, rmdirCallNumber) {
+		return errPlaceholder
+	}
+	fs.delayRepetition(request, call.done)
+	return syscall.ESTALE
 }
 
-// delayRepetition makes the kernel's only repetition of the call of request wait for done. It could otherwise take the
-// parent's lock before those that wait for it. Its permission check of the parent sends a GETATTR without that lock.
+// mayBeRepetition reports whether the call of request, a LOOKUP that has found the directory nodeID, may have got ESTALE before.
+func (fs *fileSystem) mayBeRepetition(request request, nodeID uint64) bool {
+	if request.Pid != 0 {
+		return fs.retries.mayBeRepetition(request.Pid)
+	}
+	for _, value := range fs.refresher.relocations.Range {
+		if moved := value.(*relocation); moved.nodeID == nodeID && moved.isDeferred.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// yieldToRelocation follows a rename between directories. The kernel only tries the rename mutex for a relocation, so a series
+// of renames would never let that succeed. The thread's next call therefore waits for it.
+func (fs *fileSystem) yieldToRelocation(request request) {
+	for _, value := range fs.refresher.relocations.Range {
+		if moved := value.(*relocation); time.Since(moved.startedAt) > starvationDelay {
+			fs.delayRepetition(request, moved.done)
+			return
+		}
+	}
+}
+
+// repetitionKey has a thread or, for thread 0, which stands for many, the directory of the request.
+type repetitionKey struct {
+	thread uint32
+	nodeID uint64
+}
+
+func getRepetitionKey(thread uint32, nodeID uint64) repetitionKey {
+	if thread != 0 {
+		return repetitionKey{thread: thread}
+	}
+	return repetitionKey{nodeID: nodeID}
+}
+
+// awaitedRelocation is what the next call of a thread waits for, after a request in the directory nodeID.
+type awaitedRelocation struct {
+	nodeID uint64
+	done   <-chan struct{}
+}
+
+// delayRepetition makes the kernel's only repetition of the call of request wait for done. It could otherwise take the parent's lock
+// before those that wait for it. It sends a LOOKUP of the parent, or a GETATTR for its permission check, without that lock.
 func (fs *fileSystem) delayRepetition(request request, done <-chan struct{}) {
-	thread := request.Pid
-	fs.refresher.awaitedRelocations.Store(thread, done)
-	time.AfterFunc(refreshTimeout, func() { fs.refresher.awaitedRelocations.CompareAndDelete(thread, done) })
+	key, awaited := getRepetitionKey(request.Pid, request.NodeId), awaitedRelocation{request.NodeId, done}
+	fs.refresher.awaitedRelocations.Store(key, awaited)
+	time.AfterFunc(refreshTimeout, func() { fs.refresher.awaitedRelocations.CompareAndDelete(key, awaited) })
 	_ = fs.device.InvalidateAttributes(request.NodeId) // The kernel has that inode during request.
 }
 
-// waitForRelocation precedes the reply to a GETATTR. It waits for at most refreshTimeout.
-func (fs *fileSystem) waitForRelocation(request request) {
-	if done, isAwaited := fs.refresher.awaitedRelocations.LoadAndDelete(request.Pid); isAwaited {
-		select {
-		case <-done.(<-chan struct{}):
-		case <-time.After(refreshTimeout):
-		}
+// waitForRelocation precedes the reply to a GETATTR of nodeID, and that to a LOOKUP of a name that the kernel has for nodeID.
+func (fs *fileSystem) waitForRelocation(request request, nodeID uint64) {
+	key, timeout := getRepetitionKey(request.Pid, nodeID), refreshTimeout
+	value, isAwaited := fs.refresher.awaitedRelocations.Load(key)
+	if !isAwaited || request.Opcode == fusedev.OpLookup && value.(awaitedRelocation).nodeID != nodeID {
+		return
+	}
+	if request.Pid != 0 {
+		fs.refresher.awaitedRelocations.Delete(key)
+	} else if request.Opcode == fusedev.OpGetattr { // It can be that of another thread, which holds the lock.
+		timeout = starvationDelay
+	}
+	select {
+	case <-value.(awaitedRelocation).done:
+	case <-time.After(timeout):
 	}
 }
 
 // addRelocation returns a new temporary name of the directory nodeID.
-func (fs *fileSystem) addRelocation(nodeID uint64, attributes *volume.Attributes) string {
-	name := ".roamfs-" + rand.Text()
-	fs.refresher.relocations.Store(name, relocation{nodeID, *attributes})
-	return name
+func (fs *fileSystem) addRelocation(nodeID uint64, attributes *volume.Attributes) (name string, moved *relocation) {
+	name, moved = ".roamfs-"+rand.Text(), &relocation{nodeID: nodeID, attributes: *attributes, startedAt: time.Now(), done: make(chan struct{})}
+	fs.refresher.relocations.Store(name, moved)
+	return name, moved
 }
 
-// runRelocation looks up name, a result of addRelocation, in parentPath until the kernel has moved the dentry, and then calls recordMove.
-func (fs *fileSystem) runRelocation(mountPoint, parentPath, name string, recordMove func()) error {
+// runRelocation takes the results of addRelocation. It looks up name in parentPath until the kernel has moved the dentry, and then calls recordMove.
+func (fs *fileSystem) runRelocation(mountPoint, parentPath, name string, moved *relocation, recordMove func()) error {
+	defer close(moved.done)
 	defer fs.refresher.relocations.Delete(name)
-	for deadline := time.Now().Add(refreshTimeout); ; time.Sleep(relocationRetryInterval) {
+	for deadline := time.Now().Add(relocationTimeout); ; time.Sleep(relocationRetryInterval) {
 		descriptor, err := openBelow(mountPoint, filepath.Join(parentPath, name))
 		if err == nil {
 			recordMove()
@@ -114,8 +182,11 @@ func (fs *fileSystem) runRelocation(mountPoint, parentPath, name string, recordM
 }
 
 func (fs *fileSystem) followCurrentName(nodeID uint64) {
-	if attributes, err := fs.backend.GetPermissions(uninterruptible, fs.cache.GetFragmentID(nodeID)); err == nil {
-		fs.followDirectory(nodeID, &attributes)
+	if fs.cache.GetFragmentID(nodeID) == 0 {
+		return
+	}
+	if attributes, err := fs.backend.GetPermissions(uninterruptible, fs.cache.GetFragmentID(nodeID)); err == nil && fs.needsFollowing(nodeID, &attributes) {
+		_ = fs.followDirectory(nodeID, attributes, refreshTimeout) // The next GETATTR repeats it.
 	}
 }
 
@@ -133,23 +204,62 @@ func (fs *fileSystem) serveRelocation(request request, name string) bool {
 		return false
 	}
 	value, isTemporary := fs.refresher.relocations.Load(name)
-	if moved, _ := value.(relocation); isTemporary && fs.cache.AddIgnoredReference(moved.nodeID, request.NodeId) {
-		*fusedev.NewOutput[fuse.EntryOut](request.Request) = fuse.EntryOut{NodeId: moved.nodeID, Attr: convertAttributes(&moved.attributes)}
-		return true
-	}
-	return false
-}
-
-// followDirectory looks up the current path of the directory nodeID, if the kernel has it under another name than
-// that of attributes. That corrects ".." and getcwd(2) for the processes in it. If another node ID has that path,
-// nodeID gets a temporary name beside it, which corrects only "..". It reports whether it has waited.
-func (fs *fileSystem) followDirectory(nodeID uint64, attributes *volume.Attributes) bool {
-	link := attributes.Link
-	if link == nil || !fs.cache.IsMisplaced(nodeID, attributes) && !fs.cache.IsSuperseded(nodeID, link.Directory) {
+	if !isTemporary {
 		return false
 	}
-	directory := *attributes // The calls can outlast the caller.
-	fs.runOwnCalls(fragment.Format(nodeID), func(mountPoint string) error {
+	moved := value.(*relocation)
+	if moved.isDeferred.Load() && moved.attributes.Link != nil { // The call that held the lock may have moved or removed the directory.
+		if current, err := fs.backend.GetPermissions(uninterruptible, moved.attributes.ID); err != nil || current.Link.GetDirectory() != request.id {
+			return false
+		}
+	}
+	if !fs.cache.AddIgnoredReference(moved.nodeID, request.NodeId) {
+		return false
+	}
+	*fusedev.NewOutput[fuse.EntryOut](request.Request) = fuse.EntryOut{NodeId: moved.nodeID, Attr: convertAttributes(&moved.attributes)}
+	return true
+}
+
+// needsFollowing reports whether the kernel has the directory nodeID under another name than that of attributes.
+func (fs *fileSystem) needsFollowing(nodeID uint64, attributes *volume.Attributes) bool {
+	return attributes.Link != nil && (fs.cache.IsMisplaced(nodeID, attributes) || fs.cache.HasOtherParent(nodeID, attributes.Link.Directory))
+}
+
+// fetchFollowed is followDirectory and then fetch, for a GETATTR that may precede a step to "..". It gives an error
+// rather than leave that the old parent.
+func (fs *fileSystem) fetchFollowed(request request, attributes volume.Attributes, fetch func() (volume.Attributes, error)) (volume.Attributes, error) {
+	nodeID, call, timeout := request.NodeId, request.readSystemCall(), relocationTimeout
+	isInUse := sync.OnceValue(func() bool { return fs.isInUse(nodeID) })
+	// A rename may hold the locks that the move needs.
+	if !fs.cache.HasOtherParent(nodeID, attributes.Link.Directory) || isRenameCall(call) || mayBeRenameCall(call) && !isInUse() {
+		timeout = refreshTimeout
+	}
+	for deadline, isFirst := time.Now().Add(timeout), true; ; isFirst = false {
+		followErr := fs.followDirectory(nodeID, attributes, time.Until(deadline))
+		current, err := fetch()
+		if err != nil || current.Link == nil || !fs.cache.HasOtherParent(nodeID, current.Link.Directory) {
+			return current, err
+		}
+		isMovedAgain := current.Link.Directory != attributes.Link.Directory
+		switch {
+		case errors.Is(followErr, syscall.EHOSTUNREACH):
+			return current, followErr
+		case (isFirst || isMovedAgain) && time.Now().Before(deadline): // An ancestor can have been renamed during the walk.
+			attributes = current
+		case isRenameCall(call) && !isInUse(): // It has found the directory by name, and may have no repetition left.
+			current.Expiry = 0
+			return current, nil
+		default:
+			return current, syscall.ESTALE
+		}
+	}
+}
+
+// followDirectory looks up the current path of directory, which the kernel knows as nodeID. That corrects ".." and getcwd(2)
+// for the processes in it. If another node ID has that path, nodeID gets a temporary name beside it, which corrects only "..".
+func (fs *fileSystem) followDirectory(nodeID uint64, directory volume.Attributes, timeout time.Duration) error {
+	link := directory.Link
+	return fs.runOwnCalls(fmt.Sprint(nodeID, " in ", link.Directory), timeout, func(mountPoint string) error {
 		defer fs.cache.RecordFollowed(nodeID, link)
 		names := []string{string(link.Name)}
 		for directory := link.Directory; directory != fragment.RootID; {
@@ -166,13 +276,15 @@ func (fs *fileSystem) followDirectory(nodeID uint64, attributes *volume.Attribut
 		}
 		var status unix.Statx_t
 		err = errors.Join(unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status), unix.Close(descriptor))
-		if err != nil || status.Ino != directory.ID || !fs.cache.IsSuperseded(nodeID, link.Directory) {
+		if status.Ino != directory.ID {
+			return errors.Join(err, syscall.ENOENT)
+		}
+		if err != nil || !fs.cache.IsSuperseded(nodeID, link.Directory) {
 			return err
 		}
-		parentPath, name := filepath.Join(names[:len(names)-1]...), fs.addRelocation(nodeID, &directory)
-		return fs.runRelocation(mountPoint, parentPath, name, func() { fs.cache.RecordSuperseded(nodeID, link.Directory) })
+		name, moved := fs.addRelocation(nodeID, &directory)
+		return fs.runRelocation(mountPoint, filepath.Join(names[:len(names)-1]...), name, moved, func() { fs.cache.RecordSuperseded(nodeID, link.Directory) })
 	})
-	return true
 }
 
 // listWorkingDirectories returns those of the visible processes that are in this mount. It sends no request to any file system.

@@ -13,6 +13,8 @@ const maxLookupStateCount = 16 << 10
 type lookupState struct {
 	resolved Name
 	child    uint64
+	// placeholder, unless it is 0, is the node ID that the kernel got instead of the fragment replaced.
+	placeholder, replaced uint64
 }
 
 // Lookup is one LOOKUP request in progress.
@@ -75,8 +77,23 @@ func (lookup *Lookup) Finish(child uint64) {
 		lookup.cache.RecordDentry(lookup.name, 0)
 	}
 	if lookup.finishedAt = getNow(); lookup.thread != 0 { // Thread 0 stands for all that are in another PID namespace.
-		lookup.cache.lookupStates.Add(lookup.thread, lookupState{lookup.name, child})
+		lookup.cache.lookupStates.Add(lookup.thread, lookupState{resolved: lookup.name, child: child})
 	}
+}
+
+// RecordPlaceholder follows Finish if the reply has the node ID placeholder instead of child.
+func (lookup *Lookup) RecordPlaceholder(child, placeholder uint64) {
+	if lookup.thread != 0 {
+		lookup.cache.lookupStates.Add(lookup.thread, lookupState{resolved: lookup.name, placeholder: placeholder, replaced: child})
+	}
+}
+
+// FindPlaceholder returns the placeholder of the thread's previous LOOKUP if that had the same name and child, and otherwise 0.
+func (lookup *Lookup) FindPlaceholder(child uint64) uint64 {
+	if state, _ := lookup.cache.lookupStates.Peek(lookup.thread); state.resolved == lookup.name && state.replaced == child {
+		return state.placeholder
+	}
+	return 0
 }
 
 // RecordLocked records that the kernel has held the directory's lock for this lookup, whose reply had no fragment.

@@ -84,7 +84,7 @@ func (cache *Cache) AddIgnoredReference(nodeID, parentNodeID uint64) (isAdded bo
 
 // RecordRelocation records that the kernel has moved the dentry of the directory nodeID to a temporary name under a new parent.
 func (cache *Cache) RecordRelocation(nodeID, parentNodeID uint64) {
-	cache.updateNode(nodeID, func(node *node) { node.parentNodeID = parentNodeID })
+	cache.updateNode(nodeID, func(node *node) { node.parentNodeID, node.followedName = parentNodeID, volume.Name{} })
 	cache.dentries.deleteNode(nodeID)
 }
 
@@ -108,17 +108,30 @@ func (cache *Cache) IsMisplaced(nodeID uint64, attributes *volume.Attributes) bo
 	return newest != nil && newestID == nodeID && (newest.followedName != current || getNow() > newest.followedAt.addDuration(contentionDuration))
 }
 
+// HasOtherParent reports whether ".." of the kernel's directory nodeID is not the fragment parent.
+func (cache *Cache) HasOtherParent(nodeID, parent uint64) (isOther bool) {
+	cache.updateNode(nodeID, func(node *node) {
+		isOther = cache.GetFragmentID(node.parentNodeID) != parent && (node.parentNodeID != 0 || node.supersededIn != parent)
+	})
+	return isOther
+}
+
+// ListAliasedNodeIDs returns the node IDs that the kernel may have for the directory id, or nil if it has no alias.
+func (cache *Cache) ListAliasedNodeIDs(id uint64) []uint64 {
+	if nodeIDs := cache.listNodeIDs(id); len(nodeIDs) > 1 && id != fragment.RootID {
+		return nodeIDs
+	}
+	return nil
+}
+
 // IsSuperseded reports whether the kernel has the directory nodeID outside the fragment parent, and another node ID for it inside.
 // No lookup of its name moves that dentry any more.
 func (cache *Cache) IsSuperseded(nodeID, parent uint64) bool {
 	nodeIDs := cache.listNodeIDs(cache.GetFragmentID(nodeID))
-	isInside := func(candidate uint64, includesSuperseded bool) (isInside bool) {
-		cache.updateNode(candidate, func(node *node) {
-			isInside = cache.GetFragmentID(node.parentNodeID) == parent || includesSuperseded && node.parentNodeID == 0 && node.supersededIn == parent
-		})
+	return len(nodeIDs) > 1 && cache.HasOtherParent(nodeID, parent) && slices.ContainsFunc(nodeIDs, func(other uint64) (isInside bool) {
+		cache.updateNode(other, func(node *node) { isInside = cache.GetFragmentID(node.parentNodeID) == parent })
 		return isInside
-	}
-	return len(nodeIDs) > 1 && !isInside(nodeID, true) && slices.ContainsFunc(nodeIDs, func(other uint64) bool { return isInside(other, false) })
+	})
 }
 
 // RecordSuperseded records that the kernel has moved the dentry of a superseded nodeID to a temporary name in the fragment parent.
@@ -150,6 +163,43 @@ func (cache *Cache) AddAncestors(directories []uint64, isListed map[uint64]bool)
 			}
 		}
 	}
+}
+
+// Ancestor is a directory, with the name under which the kernel has it. That is empty if it is unknown.
+type Ancestor struct {
+	NodeID uint64
+	Name   string
+}
+
+// ListAncestors returns the directory nodeID and those that the kernel has above it, without the root.
+func (cache *Cache) ListAncestors(nodeID uint64) (ancestors []Ancestor) {
+	for nodeID != 0 && nodeID != fuse.FUSE_ROOT_ID && len(ancestors) < fragment.MaxAncestorCount {
+		ancestor := Ancestor{NodeID: nodeID}
+		if names := cache.dentries.listNames(nodeID); len(names) > 0 {
+			ancestor.Name = names[len(names)-1].Name
+		}
+		ancestors, nodeID = append(ancestors, ancestor), 0
+		cache.updateNode(ancestor.NodeID, func(node *node) { nodeID = node.parentNodeID })
+	}
+	return ancestors
+}
+
+// HasValidAncestors reports whether the attributes of the directories above nodeID have a timeout, which a move would have ended.
+func (cache *Cache) HasValidAncestors(nodeID uint64) bool {
+	for count, now := 0, getNow(); nodeID != fuse.FUSE_ROOT_ID; count++ {
+		var parentNodeID uint64
+		cache.updateNode(nodeID, func(node *node) {
+			if count == 0 || node.attributes.expiry > now {
+				parentNodeID = node.parentNodeID
+			}
+		})
+		if nodeID = parentNodeID; fragment.IsSealed(nodeID) { // No rename has such a target.
+			return true
+		} else if nodeID == 0 || count == fragment.MaxAncestorCount {
+			return false
+		}
+	}
+	return true
 }
 
 // listNodeIDs returns all that the kernel may have for id.

@@ -90,6 +90,9 @@ func (table *dentryTable) getOutdatedTime(nodeID uint64) instant {
 	return table.outdatedAt[nodeID]
 }
 
+// GetDentryNodeID returns the node ID that the kernel was last given for name, or 0.
+func (cache *Cache) GetDentryNodeID(name Name) uint64 { return cache.dentries.getNodeID(name) }
+
 // HasDentry reports whether the kernel was last given the fragment child for name.
 func (cache *Cache) HasDentry(name Name, child uint64) bool {
 	return cache.GetFragmentID(cache.dentries.getNodeID(name)) == child
@@ -176,6 +179,19 @@ func (cache *Cache) ListReferenced(orphans []uint64) []uint64 {
 		cache.dropTreeNames(ctx, id)
 	}
 	return referenced
+}
+
+// DropDirectoryDentry drops the outdated dentry of the directory nodeID, which then lasts only while a process refers to it.
+// It reports false if the parent's lock prevents that.
+func (cache *Cache) DropDirectoryDentry(nodeID uint64) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), dropTimeout)
+	defer cancel()
+	go func() { // The holder of that lock may wait for the caller's request.
+		defer cancel()
+		cache.dropDentries(ctx, nodeID)
+	}()
+	<-ctx.Done()
+	return len(cache.dentries.listNames(nodeID)) == 0
 }
 
 func (cache *Cache) dropDentries(ctx context.Context, nodeID uint64) {

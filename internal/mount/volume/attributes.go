@@ -105,7 +105,11 @@ func (volume *Volume) InspectAttributes(ctx context.Context, id uint64) (Attribu
 	if err != nil {
 		return Attributes{}, err
 	}
-	return buildAttributes(session.View{Inode: grant.Inode}, &emptyBuffer), nil
+	attributes := buildAttributes(session.View{Inode: grant.Inode}, &emptyBuffer)
+	if links := grant.Inode.Links; fragment.IsSealedRoot(id) && len(links) > 0 { // Only a cached one could be outdated.
+		attributes.Link = links[0]
+	}
+	return attributes, nil
 }
 
 // getResultAttributes returns the attributes of id after the mutation that reply answers.
@@ -131,7 +135,7 @@ func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials,
 		change = change.CloneVT()
 		change.Cleared = &pb.Privileges{SetId: true, Capabilities: true}
 	}
-	if volume.bufferAttributes(caller, id, change) {
+	if volume.bufferAttributes(ctx, caller, id, change) {
 		return volume.GetAttributes(ctx, id)
 	}
 	mutation := newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_SetAttributes{SetAttributes: change}})
@@ -155,11 +159,18 @@ func (volume *Volume) mutateUnbuffered(ctx context.Context, file uint64, mutatio
 	state := volume.states.retainState(file)
 	defer volume.states.releaseState(state)
 	writer, lockLossCount := volume.getFileWriter(state), state.getLockLossCount()
-	writer.operation.Lock()
-	defer writer.operation.Unlock()
-	if err := writer.commitOrDiscard(commitAndKeep); err != nil {
+	err := writer.lockUnlessInterrupted(ctx, func() error {
+		writer.operation.Lock()
+		err := writer.commitOrDiscard(commitAndKeep)
+		if err != nil {
+			writer.operation.Unlock()
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
+	defer writer.operation.Unlock()
 	reply, err := volume.sendUnderLocks(ctx, state, mutation, lockLossCount)
 	// The next write must not build on a size that a delayed copy of the mutation can still change.
 	writer.isUncertain = writer.isUncertain || writer.Fence != 0 && session.IsOutcomeUnknown(err)
@@ -168,6 +179,9 @@ func (volume *Volume) mutateUnbuffered(ctx context.Context, file uint64, mutatio
 
 // mutateCreated sends a mutation of id after the buffered creates of id, or in id, have been committed.
 func (volume *Volume) mutateCreated(ctx context.Context, id uint64, mutation *pb.Mutation) (*pb.Reply, error) {
+	if ctx.Err() != nil {
+		return nil, session.NewInterruptError(ctx)
+	}
 	if err := volume.commitCreates(id); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package volume
 
 import (
+	"context"
+
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
@@ -10,12 +12,11 @@ import (
 // bufferAttributes adds change to the buffered create of a file, so that the times, owner and
 // mode that tar, cp and rsync set before close cost no log entries. It returns false if the owner
 // must apply change.
-func (volume *Volume) bufferAttributes(caller *pb.Credentials, file uint64, change *pb.SetAttributes) bool {
+func (volume *Volume) bufferAttributes(ctx context.Context, caller *pb.Credentials, file uint64, change *pb.SetAttributes) bool {
 	writer := volume.states.findState(file).fileWriter.Load()
-	if writer == nil || change.Size != nil || volume.isSquashed(caller) || !writer.isPending() {
+	if writer == nil || change.Size != nil || volume.isSquashed(caller) || !writer.isPending() || writer.lockOperation(ctx) != nil {
 		return false
 	}
-	writer.operation.Lock()
 	defer writer.operation.Unlock()
 	if writer.pending == nil || writer.isUncertain {
 		return false

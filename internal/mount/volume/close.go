@@ -13,11 +13,14 @@ import (
 
 // Close commits all buffered writes, and releases all leases and locks. It gives up when ctx ends. Without an
 // error, each write that has succeeded is saved, or a Sync or close of its handle has reported its loss.
-// Reads and writes fail with session.ErrClosed from its start.
+// Reads, writes and Create fail with session.ErrClosed from its start.
 func (volume *Volume) Close(ctx context.Context) error {
 	volume.isClosing.Store(true)
 	defer context.AfterFunc(ctx, volume.stopBackground)()
 	err := volume.releaseAll(releaseWriter)
+	if volume.cleanupSlots.Acquire(volume.background, math.MaxInt64) == nil {
+		volume.cleanupSlots.Release(math.MaxInt64)
+	}
 	// A lock can guard any file or name, so no change may take effect after the first is released.
 	isIdle := volume.mutationSlots.Acquire(volume.background, math.MaxInt64) == nil
 	volume.refusesMutations.Store(true)
@@ -57,12 +60,23 @@ func (volume *Volume) releaseAll(release func(*inodeState) error) error {
 
 func releaseWriter(state *inodeState) (err error) {
 	if writer := state.fileWriter.Load(); writer != nil {
-		err = writer.runCommit(commitAndRelease)
+		if err = writer.lockOperation(writer.volume.background); err == nil {
+			err = writer.commitBuffer(commitAndRelease)
+			writer.operation.Unlock()
+		}
 	}
 	if writer := state.directoryWriter.Load(); writer != nil {
 		err = writer.runRelease()
 	}
 	return err
+}
+
+// beginCleanup makes Close wait for finish, unless Close is waiting for such work already.
+func (volume *Volume) beginCleanup() (finish func()) {
+	if !volume.cleanupSlots.TryAcquire(1) {
+		return func() {}
+	}
+	return func() { volume.cleanupSlots.Release(1) }
 }
 
 // checkOpen must be called under the operation lock by whatever buffers a change, because Close takes that lock only once.

@@ -28,6 +28,13 @@ func (volume *Volume) Create(ctx context.Context, caller *pb.Credentials, direct
 		return Entry{}, nil, err
 	}
 	defer unlock()
+	if volume.cleanupSlots.Acquire(ctx, 1) != nil {
+		return Entry{}, nil, session.NewInterruptError(ctx)
+	}
+	defer volume.cleanupSlots.Release(1)
+	if err := volume.checkOpen(); err != nil {
+		return Entry{}, nil, err
+	}
 	create := &pb.Create{Directory: directory, Name: []byte(name), Mode: syscall.S_IFREG | mode&permissionMask, AcquireWrite: isWritable(flags)}
 	if create.AcquireWrite {
 		if entry, handle := volume.createBuffered(ctx, caller, create, flags); handle != nil {
@@ -41,6 +48,9 @@ func (volume *Volume) Create(ctx context.Context, caller *pb.Credentials, direct
 	handle := volume.newHandle(caller, reply.Created, flags)
 	if grant := session.FindGrant(reply, reply.Created); create.AcquireWrite && volume.isWriterOf(grant.GetInode(), firstFence) {
 		volume.getFileWriter(handle.state).adoptFirstLease()
+		if volume.isClosing.Load() { // Close may have missed the file.
+			_ = releaseWriter(handle.state) // It has no write to lose.
+		}
 		entry.Attributes = buildAttributes(session.View{Inode: grant.Inode}, new(filebuffer.Buffer))
 	} else if entry.Attributes, err = volume.getResultAttributes(ctx, reply, reply.Created); err != nil {
 		handle.closeState()

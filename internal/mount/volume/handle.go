@@ -105,7 +105,7 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 func (handle *Handle) truncateAtOpen(ctx context.Context) error {
 	writer := handle.volume.getFileWriter(handle.state)
 	// The acquisition may be queued behind that of another mount, which waits for this release.
-	if err := writer.lockWithoutLease(); err != nil {
+	if err := writer.lockUnlessInterrupted(ctx, writer.lockWithoutLease); err != nil {
 		return err
 	}
 	defer writer.operation.Unlock()

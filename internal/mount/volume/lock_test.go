@@ -201,3 +201,18 @@ func TestRestartedWaiterKeepsItsPosition(t *testing.T) {
 		t.Error("the later waiter got the lock first, expected the restarted one")
 	}
 }
+
+func TestCloseWithdrawsInterruptedWaiters(t *testing.T) {
+	const exclusive = pb.LockType_LOCK_TYPE_EXCLUSIVE
+	_, near, far := startTwoSites(t)
+	ctx, holder := t.Context(), near.createFile(fragment.RootID, "lock", nil)
+	requireErrno(t, holder.SetLock(ctx, newByteLock(1, 0, exclusive), false), 0)
+	handle := far.openFile(holder.GetFile(), syscall.O_RDWR)
+	for range 2 { // The second call is a restart, whose withdrawal is delayed.
+		waitContext, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+		requireErrno(t, handle.SetLock(waitContext, newByteLock(2, 0, exclusive), true), syscall.EINTR)
+		cancel()
+	}
+	requireErrno(t, errors.Join(far.Close(ctx), holder.SetLock(ctx, newUnlock(lockOwner{id: 1}), false)), 0)
+	requireErrno(t, holder.attemptLock(newByteLock(3, 0, exclusive), true, false), 0) // It is refused while an earlier waiter has its turn.
+}

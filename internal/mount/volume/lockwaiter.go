@@ -53,7 +53,12 @@ func (waiter *lockWaiter) startMessage(lockType pb.LockType) {
 	ctx, cancel := context.WithCancel(volume.background)
 	reply := make(chan error, 1)
 	waiter.reply, waiter.cancel = reply, cancel
+	finishCleanup := func() {}
+	if lockType == pb.LockType_LOCK_TYPE_UNLOCK {
+		finishCleanup = volume.beginCleanup()
+	}
 	go func() {
+		defer finishCleanup()
 		defer cancel()
 		_, err := volume.inspectFirst(ctx, inspect)
 		if lockType == pb.LockType_LOCK_TYPE_UNLOCK {
@@ -95,9 +100,15 @@ func (waiter *lockWaiter) finishCall(err error) {
 		}
 		waiters := &waiter.key.handle.state.getLockTable().interruptedWaiters
 		waiters.Store(waiter.key, waiter)
+		finishCleanup := func() {}
+		if waiter.isRestarted {
+			finishCleanup = waiter.key.handle.volume.beginCleanup()
+		}
 		time.AfterFunc(lockRestartTimeout, func() {
+			defer finishCleanup()
 			if waiters.CompareAndDelete(waiter.key, waiter) && waiter.isRestarted {
 				waiter.withdrawPosition()
+				_ = waiter.waitForTurn(context.Background()) // The result of a withdrawal is always EAGAIN.
 			}
 		})
 	case waiter.cancel != nil && (err != nil || waiter.reply != nil):

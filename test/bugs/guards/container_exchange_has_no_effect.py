@@ -8,7 +8,6 @@ import ctypes
 import multiprocessing
 import os
 import random
-import subprocess
 import time
 
 from guards_common import *
@@ -31,25 +30,13 @@ def exchange_files(directory, barrier, success_count):
 
 
 def test_exchanges(simulation):
-    private_directory = f"{simulation.state_directory}/private"
-    cluster_path, certificate_path = f"{private_directory}/admin.toml", f"{simulation.directory}/container.pem"
-    simulation.run_roamfs("cert", "issue", "--cluster", cluster_path, "--authority", f"{private_directory}/authority.pem",
-                          "--role", "mount", "--site", "tokyo", "--name", "container", "--out", certificate_path, check=True)
     simulation.run_sim("link", "vancouver", "tokyo", "--rtt", "10ms")
-    mount_point, owner_directory = f"{simulation.directory}/container", f"{simulation.get_mount_point('vancouver-1')}/shot"
-    os.mkdir(mount_point)
+    owner_directory = f"{simulation.get_mount_point('vancouver-1')}/shot"
     os.mkdir(owner_directory)
     write_file(f"{owner_directory}/a", b"0")
     write_file(f"{owner_directory}/b", b"1")
     simulation.run_roamfs("hold", owner_directory, "--at", "vancouver", check=True)
-    process = subprocess.Popen(["unshare", "--fork", "--kill-child=TERM", "--pid", "--mount-proc", simulation.program, "mount",
-                                "--cluster", cluster_path, "--cert", certificate_path, mount_point], stderr=subprocess.DEVNULL)
-    try:
-        root, deadline = f"/proc/{process.pid}/root{mount_point}", time.monotonic() + 20
-        while os.stat(root).st_dev == os.stat(mount_point).st_dev:
-            if time.monotonic() > deadline:
-                raise SetupError("the mount did not start within 20 s")
-            time.sleep(0.1)
+    with simulation.start_contained_mount("tokyo") as root:
         barrier, success_count = multiprocessing.Barrier(3), multiprocessing.Value("i", 0)
         for directory in (f"{root}/shot", f"{root}/shot" if IS_CONTROL else owner_directory):
             multiprocessing.get_context("fork").Process(target=exchange_files, args=(directory, barrier, success_count), daemon=True).start()
@@ -58,10 +45,6 @@ def test_exchanges(simulation):
             barrier.wait(60)
             barrier.wait(60)
             lost_count += (success_count.value - lost_count) % 2 != int(read_file(f"{owner_directory}/a"))
-    finally:
-        process.kill()  # The mount gets SIGTERM.
-        process.wait()
-        time.sleep(2)
     report_result(lost_count == 0, f"exchanges without effect among {success_count.value} that succeeded", lost_count, 0)
     report_result(success_count.value == 2 * ROUND_COUNT, "exchanges that succeeded", success_count.value, 2 * ROUND_COUNT)
 

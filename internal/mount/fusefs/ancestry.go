@@ -1,0 +1,68 @@
+package fusefs
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
+)
+
+// checkRenameAncestry precedes the reply to a LOOKUP. After that of a rename's target, the kernel gives EINVAL without a request if
+// its dentries have the source above the target. A relative path has not revalidated those. If another mount has moved one of
+// them, the result is ESTALE, and the kernel's repetition of the call waits until the dentry has moved.
+func (fs *fileSystem) checkRenameAncestry(request request) error {
+	if request.Pid == 0 || fs.cache.HasValidAncestors(request.NodeId) || fs.refresher.isOwnRequest(request) || !isRenameCall(request.readSystemCall()) {
+		return nil
+	}
+	ancestors, sourceName := fs.cache.ListAncestors(request.NodeId), readRenameSource(procfs.Thread(request.Pid))
+	for index, ancestor := range slices.Backward(ancestors) {
+		if ancestor.Name != sourceName {
+			continue
+		}
+		for _, below := range ancestors[:index] {
+			if err := fs.checkParent(request, below); err != nil {
+				return err
+			}
+		}
+		break
+	}
+	return nil
+}
+
+func (fs *fileSystem) checkParent(request request, directory kernelcache.Ancestor) error {
+	attributes, err := fs.backend.GetPermissions(uninterruptible, fs.cache.GetFragmentID(directory.NodeID))
+	if err != nil || attributes.Link == nil || !fs.cache.HasOtherParent(directory.NodeID, attributes.Link.Directory) {
+		return nil //nolint:nilerr // The source may only have the name of an ancestor, and the rename need not reach this one.
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = fs.followDirectory(directory.NodeID, attributes, relocationTimeout) // The repetition checks the result.
+	}()
+	fs.delayRepetition(request, done)
+	return syscall.ESTALE
+}
+
+// readRenameSource returns the last name in the first path of the rename in which thread waits, or "".
+func readRenameSource(thread procfs.Thread) string {
+	call, err := thread.ReadSystemCall()
+	address := call.Arguments[0]
+	if call.Number == unix.SYS_RENAMEAT || call.Number == unix.SYS_RENAMEAT2 {
+		address = call.Arguments[1]
+	}
+	for path, pageSize := []byte(nil), uint64(os.Getpagesize()); err == nil && len(path) < unix.PathMax; {
+		part := make([]byte, min(pageSize-address%pageSize, unix.PathMax)) // The next page may be unmapped.
+		err, address = thread.ReadMemory(address, part), address+uint64(len(part))
+		part, _, isLast := bytes.Cut(part, []byte{0})
+		if path = append(path, part...); isLast && err == nil {
+			return filepath.Base(string(path))
+		}
+	}
+	return ""
+}

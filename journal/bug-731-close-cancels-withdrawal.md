@@ -1,0 +1,9 @@
+# Bug 731: Client.Close left a timed-out lock waiter in the queue
+
+**Found by** the independent tester of the clients (a model). Short jobs that dial, time out in `Lock` and close kept later ones from a free lock, as in [bug 424](bug-424-abandoned-lock-waiters.md).
+
+**Cause.** The withdrawal runs in the background, and `Close` cancelled it.
+
+**Fix.** `Close` waits for it. That costs a round trip, or up to 5 s in a cut.
+
+**Tests** (Linux 7.3): `TestCloseWithdrawsInterruptedWaiters`; `clients/closed_clients_block_free_lock`.
