@@ -18,6 +18,8 @@ A reply to a READ that it had computed was written after the pause. A pause take
 
 - The watchdog has the mount's descriptors of the device, and answers each write-back that it finds there. It first queues a reference to it, so that the mount applies its stores in order with the relayed ones.
 - The reply to a READ of pages takes its unique ID from that memory. The watchdog changes the ID, the kernel rejects the reply, and the mount handles the request again.
+- A READ of the last page blocked the drop that precedes the marker, so `sendfile` found the old end of file (`paused_mount_keeps_size_during_read.py`). The watchdog now finds that READ among those that it has relayed or cancelled.
+  A reply to an interrupt of it, which fails for an ended request, shows that the page is still locked and empty. The history check now excuses only reads that reach the end of the file.
 
 **What remains.**
 
@@ -26,8 +28,9 @@ A reply to a READ that it had computed was written after the pause. A pause take
     with attribute timeouts of 0 and `AUTO_INVAL_DATA`, a new page fault gets the cached byte after `SIGSTOP` and after `SIGKILL`.
   - Only a notification or another process's call drops a page. A timed write by io_uring is no way out, since its workers stop in `get_signal` with their process. A third process can be stopped like the second.
   - So the other mounts would have to wait for this one, which they cannot tell from a crashed or cut-off machine. Each library that a dead workstation had mapped would stay unwritable for good.
-- If the last page of a file is being read when only the mount is paused, the watchdog cannot drop it, and so leaves the size. `sendfile` then finds the old end of file. A fix would have to prove that the cancelled READ is what blocks the drop; it was not tried.
+- The watchdog leaves the size while the mount is paused before its reply to a `SEEK_END`, whose caller would get the marker, and while a separate READ follows the last page, whose thread may hold padding. `sendfile` can then find the old end of file.
+  Both follow from the code, and have no script. Cancelling the first reply like that of a READ could end that case, and was not tried.
 
 **Cost.** A request that the watchdog has read cannot be interrupted until the mount resumes. Each request of the mount reads two words of shared memory, and has the kernel pin one more page. In three alternating runs on a loaded machine, `BenchmarkSequentialRequests` took 29.8 to 35.4 µs instead of 26.3 to 34.6.
 
-**Tests.** `TestWatchdogAnswersAWriteBackThatThePausedMountHasReceived`, `TestWatchdogCancelsTheReplyThatThePausedMountHasComputed`, `TestWatchdogDropsDirtyPagesOfAPausedMountAndKeepsTheirStores`, and `paused_mount_serves_stale_dirty_pages.py`.
+**Tests.** `TestWatchdogRaisesTheSizeWhileTheLastPageIsBeingRead`, `TestWatchdogAnswersAWriteBackThatThePausedMountHasReceived`, `TestWatchdogCancelsTheReplyThatThePausedMountHasComputed`, `TestWatchdogDropsDirtyPagesOfAPausedMountAndKeepsTheirStores`, and `paused_mount_serves_stale_dirty_pages.py`.

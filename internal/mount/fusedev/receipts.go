@@ -27,7 +27,8 @@ const (
 type requestStart struct {
 	_, opcode      atomic.Uint32
 	unique, nodeID atomic.Uint64
-	_              [8]uint32
+	_              [6]uint32
+	offset         atomic.Uint64
 	size, flags    atomic.Uint32
 	_              [4]uint32
 }

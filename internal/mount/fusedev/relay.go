@@ -52,6 +52,7 @@ type Relay struct {
 	// These belong to the relaying process. referencedUniques has the latest reference to each receipt.
 	cloneDescriptors  []int
 	referencedUniques map[uint64]uint64
+	relayedReads      relayedReads
 
 	// These belong to the serving process. mutex is held while requests are taken.
 	mutex       sync.Mutex
@@ -154,6 +155,8 @@ func (relay *Relay) relayRequest(descriptor int, message []byte) (isFound bool) 
 	} else if isWriteBack(request) {
 		_, data := ParseInput[fuse.WriteIn](request)
 		answerWriteBack(descriptor, request.Unique, uint32(len(data)))
+	} else if isPageRead(request) {
+		relay.relayedReads.addRequest(descriptor, request)
 	}
 	return true
 }

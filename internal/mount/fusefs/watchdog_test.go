@@ -304,3 +304,31 @@ func TestWatchdogCancelsTheReplyThatThePausedMountHasComputed(t *testing.T) {
 		t.Error("the kernel took the reply from before the pause, expected the mount to handle that request again")
 	}
 }
+
+func TestWatchdogRaisesTheSizeWhileTheLastPageIsBeingRead(t *testing.T) {
+	t.Parallel()
+	for _, isReceived := range []bool{false, true} {
+		mount := startMount(t, directReadsVariable+"=1")
+		file, mapping := mount.mapWithLastPage(t)
+		checkError(t, errors.Join(unix.Madvise(mapping, unix.MADV_DONTNEED), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)))
+		var reader sync.WaitGroup
+		readLastPage := func() {
+			data, err := readWithSendfile(file, 100, len(mapping)-3)
+			expectBytes(t, "sendfile across the end", data, err, "aaa")
+		}
+		if isReceived {
+			mount.callDaemon("DelayReply", ReplyDelay{Opcode: fusedev.OpRead, Duration: 3 * time.Second})
+			reader.Go(readLastPage)
+			mount.callDaemon("WaitUntilDelayed", false)
+		}
+		resume := mount.pauseDaemon(t)
+		if !isReceived {
+			reader.Go(readLastPage)
+		}
+		func() {
+			defer reader.Wait()
+			defer resume()
+			waitUntil(t, "the size is the marker", func() bool { return hasMarker(t, file) })
+		}()
+	}
+}

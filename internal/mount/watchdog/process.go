@@ -48,7 +48,7 @@ func runWatchdog(memory *sharedMemory, device *fusedev.Device, relay *fusedev.Re
 	signal.Notify(stop, stopSignal)
 	signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGPIPE) // A service manager signals both processes.
 	fmt.Print(readyLine)
-	watcher := &watcher{memory: memory, dropper: newDropper(device), relayRequests: relay.RelayRequests, cancelPageReads: relay.CancelPageReads}
+	watcher := &watcher{memory: memory, dropper: newDropper(device), relay: relay}
 	for !watcher.isStopping.Load() {
 		nextDeadline := watcher.claimSlots(clock.Now())
 		select {
@@ -76,11 +76,16 @@ type watcher struct {
 	*dropper
 	revocations sync.WaitGroup
 	isStopping  atomic.Bool
-	// relayRequests is fusedev.Relay.RelayRequests. relayMutex is held during it.
-	relayRequests func(isNeeded func() bool)
-	relayMutex    sync.Mutex
-	// cancelPageReads is fusedev.Relay.CancelPageReads.
-	cancelPageReads func(nodeID uint64)
+	relay       requestRelay
+	// relayMutex is held during RelayRequests.
+	relayMutex sync.Mutex
+}
+
+// requestRelay is the part of *fusedev.Relay that the watchdog uses for a file.
+type requestRelay interface {
+	RelayRequests(isNeeded func() bool)
+	CancelPageReads(nodeID uint64)
+	FindPageRead(nodeID, offset uint64) (end uint64)
 }
 
 // claimSlots starts to revoke the files whose deadline is not after now, and returns the earliest other deadline.
@@ -99,27 +104,55 @@ func (watcher *watcher) claimSlots(now clock.Instant) (nextDeadline clock.Instan
 	return nextDeadline
 }
 
-// answerWriteBacks lets the kernel drop dirty pages while isBlocked returns true.
-func (watcher *watcher) answerWriteBacks(isBlocked func() bool) {
+// relayRequests lets the kernel drop dirty pages, and shows the READ requests, while isBlocked returns true.
+func (watcher *watcher) relayRequests(isBlocked func() bool) {
 	watcher.relayMutex.Lock()
 	defer watcher.relayMutex.Unlock()
-	watcher.relayRequests(func() bool { return isBlocked() && !watcher.isStopping.Load() })
+	watcher.relay.RelayRequests(func() bool { return isBlocked() && !watcher.isStopping.Load() })
 }
 
-// revokeFile raises the size only once the padded pages are dropped, whose zeros would become data. That
-// waits for a short reply which the mount process has computed and not written.
+// dropPadding returns once no page from offset on has bytes. The first may be locked by a READ instead, since each reply that could
+// still fill it is cancelled. A thread that waits for a later READ can hold a padded page, so that drop must end.
+func (watcher *watcher) dropPadding(slot *sharedSlot, nodeID, offset uint64) {
+	dropped := make(chan struct{})
+	watcher.revocations.Go(func() {
+		defer close(dropped)
+		watcher.dropPages(nodeID, offset)
+	})
+	var isFinished atomic.Bool
+	defer isFinished.Store(true)
+	startRelay := sync.OnceFunc(func() {
+		go watcher.relayRequests(func() bool { return !isFinished.Load() && slot.state.Load() < 0 })
+	})
+	for ; ; startRelay() {
+		select {
+		case <-dropped:
+			return
+		case <-time.After(blockedTimeout):
+		}
+		if watcher.isStopping.Load() { // The requests are about to fail.
+			continue
+		}
+		if end := watcher.relay.FindPageRead(nodeID, offset); end != 0 {
+			watcher.dropPages(nodeID, end)
+			return
+		}
+	}
+}
+
+// revokeFile raises the size only once the padded pages are dropped, whose zeros would become data.
 func (watcher *watcher) revokeFile(slot *sharedSlot, deadline clock.Instant) {
 	nodeID, marker := slot.nodeID.Load(), watcher.memory.sizeMarker
-	watcher.cancelPageReads(nodeID)
+	watcher.relay.CancelPageReads(nodeID)
 	var isDropped atomic.Bool
 	watcher.revocations.Go(func() {
 		defer isDropped.Store(true)
 		watcher.dropPages(nodeID, 0)
 	})
 	if slot.mayHaveStores.Load() {
-		go watcher.answerWriteBacks(func() bool { return !isDropped.Load() && slot.state.Load() < 0 })
+		go watcher.relayRequests(func() bool { return !isDropped.Load() && slot.state.Load() < 0 })
 	}
-	watcher.dropPages(nodeID, slot.paddingOffset.Load())
+	watcher.dropPadding(slot, nodeID, slot.paddingOffset.Load())
 	for slot.isRaisePostponed.Load() && slot.state.Load() == makeClaim(deadline, phaseDropping) && !watcher.isStopping.Load() {
 		time.Sleep(settleDuration)
 	}

@@ -71,7 +71,7 @@ func runWithArmedFile(t *testing.T, test func(*testing.T, *Table, *Slot, *watche
 			kernel.isLocked[page] = false
 		}
 		table.Arm(slot, testNodeID, testExpiry)
-		watcher := &watcher{memory: table.memory, dropper: newDropper(kernel), cancelPageReads: func(uint64) {}}
+		watcher := &watcher{memory: table.memory, dropper: newDropper(kernel), relay: idleRelay{}}
 		test(t, table, slot, watcher, kernel)
 		watcher.revocations.Wait()
 	})
@@ -146,3 +146,12 @@ func TestDisarmKillsAWatchdogThatStallsWhileRaising(t *testing.T) {
 		}
 	})
 }
+
+// idleRelay knows no request.
+type idleRelay struct{}
+
+func (idleRelay) RelayRequests(func() bool) {}
+
+func (idleRelay) CancelPageReads(uint64) {}
+
+func (idleRelay) FindPageRead(uint64, uint64) uint64 { return 0 }

@@ -94,7 +94,7 @@ type Verdict struct {
 	MethodCounts map[string]int `json:"successful_by_method"`
 	// LostLockCount is the number of descriptors of counters that were used after they had lost their lock.
 	LostLockCount int `json:"lost_locks"`
-	// UncheckedReadCount counts the reads of the page cache of a paused mount that use no mapping.
+	// UncheckedReadCount counts the short reads of the page cache of a paused mount that use no mapping.
 	UncheckedReadCount int `json:"unchecked_reads"`
 	// LongestCalls is the slowest call during each kind of fault in seconds, except on paused mounts.
 	LongestCalls map[string]float64 `json:"longest_call_s"`

@@ -50,11 +50,15 @@ func TestPageCacheHistories(t *testing.T) {
 	}
 	const mapping, busError = history.MethodSharedMapping, history.ErrnoBusError
 	runCases(t, history.ClassFile, map[string]historyCase{
-		"stale mapping":                     {RuleLinearizable, readStale(mapping, history.FaultTolerated, 0, true)},
-		"stale mapping in a cut":            {RuleLinearizable, readStale(mapping, history.FaultPartition, 0, true)},
-		"stale sendfile while isolated":     {RuleLinearizable, readStale(history.MethodSendfile, history.FaultMountIsolate, 0, true)},
-		"stale mapping of a paused mount":   {RuleLinearizable, readStale(mapping, history.FaultMountPause, 0, true)},
-		"stale sendfile of a paused mount":  {"", readStale(history.MethodSendfile, history.FaultMountPause, 0, true)},
+		"stale mapping":                    {RuleLinearizable, readStale(mapping, history.FaultTolerated, 0, true)},
+		"stale mapping in a cut":           {RuleLinearizable, readStale(mapping, history.FaultPartition, 0, true)},
+		"stale sendfile while isolated":    {RuleLinearizable, readStale(history.MethodSendfile, history.FaultMountIsolate, 0, true)},
+		"stale mapping of a paused mount":  {RuleLinearizable, readStale(mapping, history.FaultMountPause, 0, true)},
+		"short sendfile of a paused mount": {"", readStale(history.MethodSendfile, history.FaultMountPause, 0, true)},
+		"stale sendfile of a paused mount": {RuleLinearizable, func(b *builder) {
+			readStale(history.MethodSendfile, history.FaultMountPause, 0, true)(b)
+			b.Operations[len(b.Operations)-2].Count = 4
+		}},
 		"stale sendfile after a pause":      {RuleLinearizable, readStale(history.MethodSendfile, history.FaultMountPause, time.Second+resumeLimit, true)},
 		"stale AIO read of a paused mount":  {RuleLinearizable, readStale(history.MethodAIO, history.FaultMountPause, 0, true)},
 		"stale mapping of a dead mount":     {RuleLinearizable, readStale(mapping, history.FaultMountKill, time.Minute, true)},

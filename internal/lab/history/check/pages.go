@@ -130,13 +130,14 @@ func samplePages(read *history.Operation, suspectBlock int64) (parts []*history.
 	return parts
 }
 
-// isReadOfStoppedMount reports whether operation may have taken a page or its end of file from the cache of a paused mount
-// without a mapping. The watchdog cannot drop a page whose request the mount had received before its pause (bug 311).
+// isReadOfStoppedMount reports whether operation may have taken its end of file from the cache of a paused mount
+// without a mapping. The watchdog leaves the size while a caller is about to read it (bug 311).
 func (c *checker) isReadOfStoppedMount(operation *history.Operation) bool {
 	// fuse_direct_IO returns 0 without a request if the offset is past the cached size.
 	isCachedEnd := (operation.Method == history.MethodAIO || operation.Method == history.MethodIOUring) &&
-		operation.Class != history.ClassSlots && len(operation.Runs) == 0 && operation.IsSuccessful()
-	if operation.Kind != history.KindRead || operation.Method.IsMapping() || !operation.Method.UsesPageCache() && !isCachedEnd {
+		len(operation.Runs) == 0 && operation.IsSuccessful()
+	isShort := operation.Class != history.ClassSlots && (operation.Class == history.ClassSave || operation.Runs.CountBlocks() < operation.Count)
+	if operation.Kind != history.KindRead || !isShort || operation.Method.IsMapping() || !operation.Method.UsesPageCache() && !isCachedEnd {
 		return false
 	}
 	return slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
