@@ -1,8 +1,10 @@
 package filebuffer
 
-import "github.com/guhl-pictures/roamfs/internal/base/clock"
+import (
+	"bytes"
 
-import "bytes"
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+)
 
 // Patch is the stores of a memory mapping into one range of a file. It is immutable.
 type Patch struct {

@@ -149,13 +149,14 @@ func (relay *Relay) relayRequest(descriptor int, message []byte) (isFound bool) 
 	}
 	request := new(Request)
 	request.setInput(message[:length])
-	if relay.appendMessage(request.input) != nil {
+	switch {
+	case relay.appendMessage(request.input) != nil:
 		// It fails if the request has ended.
 		_, _ = unix.Write(descriptor, getBytes(&fuse.OutHeader{Length: uint32(outHeaderSize), Status: -int32(unix.EIO), Unique: request.Unique}))
-	} else if isWriteBack(request) {
+	case isWriteBack(request):
 		_, data := ParseInput[fuse.WriteIn](request)
 		answerWriteBack(descriptor, request.Unique, uint32(len(data)))
-	} else if isPageRead(request) {
+	case isPageRead(request):
 		relay.relayedReads.addRequest(descriptor, request)
 	}
 	return true

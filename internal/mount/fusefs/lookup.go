@@ -52,6 +52,7 @@ func (fs *fileSystem) lookUpName(request request) error {
 	output := fusedev.NewOutput[fuse.EntryOut](request.Request)
 	if entry.Attributes.ID != 0 {
 		fs.cache.AdmitWalk(&entry.Attributes, fs.backend.ListDirectory)
+		grant.KeepSize(&entry.Attributes, request.Pid)
 		fs.fillInode(kernelName, output, &grant, &entry.Attributes)
 		if !entry.Attributes.IsSealed { // Only a recall of the inode expires its name before a chown.
 			entry.Expiry = min(entry.Expiry, max(entry.Attributes.Expiry, entry.Attributes.BufferExpiry))

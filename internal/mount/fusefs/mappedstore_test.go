@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -210,4 +211,54 @@ func (daemon *Daemon) ReadRemotely(name string, content *string) error {
 	return nil
 }
 
-func (*memoryBackend) RetainWriteLease(uint64) bool { return true }
+func (backend *memoryBackend) RetainWriteLease(uint64) bool {
+	return !backend.isWriteLeaseWithheld.Load()
+}
+
+func (backend *memoryBackend) AcquireWriteLease(context.Context, uint64) error {
+	for backend.isWriteLeaseWithheld.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
+func (daemon *Daemon) WithholdWriteLease(isWithheld bool, _ *bool) error {
+	daemon.backend.isWriteLeaseWithheld.Store(isWithheld)
+	return nil
+}
+
+// The kernel must store these replies. With a lower size than its own, it would wait for the READ and then zero the appended bytes.
+func TestReplyWithAnInodeZeroesNoBytesOfALaterFill(t *testing.T) {
+	for name, call := range map[string]func(path string) error{
+		"lookup": func(path string) error {
+			descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+			return errors.Join(err, unix.Close(descriptor))
+		},
+		"link": func(path string) error { return os.Link(path, path+"-link") },
+	} {
+		t.Run(name, func(t *testing.T) { // The test is not parallel, since each child process writes the dirty page back.
+			mount := startMount(t, directReadsVariable+"=1")
+			mount.addFile("file", "aaa")
+			file := mount.openFile("file", os.O_RDWR)
+			mapping := mount.mapForStores(file, 5)
+			mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Size: 3, Mode: 0o600})
+			time.Sleep(time.Second) // The reply could be ignored until the timeout of the old mode has ended.
+			mount.callDaemon("WithholdWriteLease", true)
+			result := make(chan error, 1)
+			mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpRead, IsBeforeHandler: true}, func() {
+				if _, err := readMapping(mapping[:1]); err != nil {
+					t.Error(err)
+				}
+			}, func() {
+				go func() { result <- call(file.Name()) }()
+				time.Sleep(1500 * time.Millisecond)
+				mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Data: []byte("bb"), Offset: 3, Size: 5})
+				mount.callDaemon("WithholdWriteLease", false)
+			})
+			checkError(t, <-result)
+			mapping[0] = 'S'
+			checkError(t, file.Sync())
+			mount.expectContent("file", "Saabb")
+		})
+	}
+}

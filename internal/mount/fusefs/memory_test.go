@@ -30,9 +30,10 @@ type memoryBackend struct {
 	invalidator            volume.Invalidator
 	syncCount, demandCount atomic.Int64
 	// turn orders remote changes and AcquireReadLease.
-	turn             sync.Mutex
-	overtakingAppend atomic.Pointer[[]byte]
-	truncationDelay  atomic.Int64
+	turn                 sync.Mutex
+	overtakingAppend     atomic.Pointer[[]byte]
+	truncationDelay      atomic.Int64
+	isWriteLeaseWithheld atomic.Bool
 
 	mutex sync.Mutex
 	names map[string]uint64

@@ -117,7 +117,11 @@ func (fs *fileSystem) makeLink(request request) error {
 		return handler(request)
 	}
 	return fs.createName(request, name, func() (volume.Entry, error) {
-		return fs.backend.Link(uninterruptible, request.getCaller(), input.Oldnodeid, name.Directory, name.Name)
+		entry, err := fs.backend.Link(uninterruptible, request.getCaller(), input.Oldnodeid, name.Directory, name.Name)
+		if err == nil {
+			entry.Attributes.Size = fs.cache.KeepKernelSize(input.Oldnodeid, request.Pid, entry.Attributes.Size)
+		}
+		return entry, err
 	})
 }
 

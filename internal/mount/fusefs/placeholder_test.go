@@ -146,8 +146,12 @@ func TestUnknownThreadsFindAFileThatIsBeingReplaced(t *testing.T) {
 	repeatConcurrently(t, 2000, replace, read, read, read, read)
 }
 
-// Link makes no link. Its error shows whether the source is a fragment.
-func (*memoryBackend) Link(_ context.Context, _ *pb.Credentials, file, _ uint64, _ string) (volume.Entry, error) {
+// Link makes no link, and succeeds only for "file-link". Its error shows whether the source is a fragment.
+func (backend *memoryBackend) Link(ctx context.Context, _ *pb.Credentials, file, _ uint64, name string) (volume.Entry, error) {
+	if name == "file-link" {
+		attributes, err := backend.GetAttributes(ctx, file)
+		return volume.Entry{Attributes: attributes}, err
+	}
 	if fragment.GetHome(file) == 0 {
 		return volume.Entry{}, syscall.EINVAL
 	}

@@ -57,6 +57,14 @@ func (grant *Grant) ignoreReply(file uint64) {
 	grant.cache.checkNotification(grant.cache.kernel.InvalidateAttributes(file))
 }
 
+// KeepSize prepares the result of FetchAttributes for thread's LOOKUP. If the kernel must store its permissions, and has a higher size
+// for the open file, the reply repeats that size. Nothing would tell when the kernel has finished lowering it (see KeepKernelSize).
+func (grant *Grant) KeepSize(attributes *volume.Attributes, thread uint32) {
+	if grant.mustKeepSize {
+		attributes.Size, attributes.Expiry = grant.cache.KeepKernelSize(attributes.ID, thread, attributes.Size), 0
+	}
+}
+
 // IsIgnored reports whether the kernel will not store the attributes in the reply.
 func (grant *Grant) IsIgnored() bool { return grant.isIgnored }
 
@@ -73,7 +81,7 @@ func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayB
 	switch {
 	case grant.isIgnored: // The kernel stores it all the same if it has just evicted the inode.
 		pages.size.lowerBound = min(pages.size.lowerBound, size)
-	case grant.isAdmitted && (pages.userCount == 0 || pages.expiry != 0 || pages.waitingCount > 0):
+	case grant.isAdmitted && size < SizeMarker && (pages.userCount == 0 || pages.expiry != 0 || pages.waitingCount > 0):
 		pages.size.announceSize(size)
 	default:
 		grant.cache.recordImposedSize(file, pages, size)
@@ -128,6 +136,8 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 		return grant.addSizeReader(ctx, attributes, requester.Thread, receivedAt)
 	case mustWithhold, mayLower && mayIgnore && (isContended || use == SizeUnused):
 		grant.ignoreReply(file)
+	case mayLower && use == SizeUnused:
+		grant.mustKeepSize = true
 	case mayLower && use == SizeFromReply:
 		if err := cache.lowerSize(ctx, attributes, receivedAt, func() {}); err != nil && !mayIgnore {
 			return err

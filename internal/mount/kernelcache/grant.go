@@ -24,7 +24,9 @@ type Grant struct {
 	isInodeKnown bool
 	// isAdmitted states that FetchAttributes has prepared the kernel for the attributes, and isIgnored that it will not store them.
 	isAdmitted, isIgnored bool
-	sizeReader            *sizeReader
+	// mustKeepSize states that KeepSize must change the reply.
+	mustKeepSize bool
+	sizeReader   *sizeReader
 }
 
 // BeginGrant returns a Grant. A copy that has given no timeout is an independent Grant.
