@@ -95,6 +95,10 @@ func (node *Node) runMaintenance(ctx context.Context) {
 }
 
 func (node *Node) adoptOfferedMap() error {
+	// Until its renewal, the node's replica and its agreed peers still offer maps of the history that it leaves.
+	if node.hasServingMap.Load() && !slices.Contains(node.offeredMap.Load().GetRemovedNodes(), node.number) {
+		node.offeredMap.Store(nil)
+	}
 	if !node.identity.Load().NeedsRenewal {
 		node.servingMap.Store(nil)
 		node.hasServingMap.Store(false)

@@ -178,7 +178,7 @@ func (node *Node) mayFoundSite() bool {
 // groups. A node without replicas may still store extents, and has all peers as witnesses.
 func (node *Node) isDiskConfirmed() bool {
 	own := &node.identity
-	if own.incarnation == emptyIncarnation || own.isInconsistent || own.isRejected {
+	if own.incarnation == emptyIncarnation || own.isInconsistent || own.isRejected || node.isOnlyOtherHistoryServing() {
 		return false
 	}
 	hasReplica, isWitness := false, map[uint32]bool{}
@@ -204,6 +204,19 @@ func (node *Node) isDiskConfirmed() bool {
 	hasConflict := slices.ContainsFunc(node.peers, func(remote *peer) bool { return remote.hasConflict && !remote.hasEmptyDisk })
 	isConfirmed := slices.ContainsFunc(node.peers, func(remote *peer) bool { return remote.hasConfirmedFromDisk() && (!hasConflict || !remote.hasNewDisk) })
 	return !hasWitness || (!hasSilentWitness || node.now >= own.verificationTime) && isConfirmed
+}
+
+// isOnlyOtherHistoryServing reports whether some peers serve, and all of those conflict with this node. Nodes that have
+// missed a restore together would otherwise confirm each other, and elect leaders beside those.
+func (node *Node) isOnlyOtherHistoryServing() (isOnlyOther bool) {
+	for _, remote := range node.peers {
+		if node.hasRecentVerdict(remote) && remote.verdict.IsServing {
+			if isOnlyOther = remote.hasConflict; !isOnlyOther {
+				break
+			}
+		}
+	}
+	return isOnlyOther
 }
 
 // maySuspectReplicaStart keeps an old disk from forming a majority with a voter that has fallen behind, while the

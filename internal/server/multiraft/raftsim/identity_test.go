@@ -240,6 +240,31 @@ func TestSiteThatHasJustServedIgnoresAnUnknownNodeThatMissedItsRestore(t *testin
 	})
 }
 
+func TestNodesThatMissedARestoreDoNotConfirmEachOtherBesideAServingSite(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 4, 1)
+		site.restoreSite(func() {
+			site.crashNodes(4)
+			site.startNodes(4) // It records its peers, and they record it.
+			site.loop.RunFor(3 * time.Second)
+		}, 1, 2)
+		site.startNodes(1, 2)
+		site.loop.RunFor(5 * time.Second)
+		site.startNodes(4, 3)
+		for range 5000 {
+			site.loop.RunFor(time.Millisecond)
+			for _, machine := range site.Machines[2:] {
+				if status := machine.Process.Raft.GetStatus(); status.IsVerified && status.Incarnation == 1 {
+					t.Fatalf("the abandoned disk of node %d is confirmed", machine.Node)
+				}
+			}
+		}
+		if !site.GetMachine(3).Process.Raft.GetStatus().IsVerified {
+			t.Fatal("node 3 has not been rebuilt")
+		}
+	})
+}
+
 func TestLateCopyJoinsCopiesThatAlreadyServe(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 5, 3) // Group 0 is on 1 2 3, group 1 on 2 3 4, and group 2 on 3 4 5.
