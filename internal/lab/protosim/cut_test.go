@@ -165,3 +165,28 @@ func TestRenameInCutKeepsThePathOfThirdSite(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalIsTimelyWhenOwnSiteFailsDuringCut(t *testing.T) {
+	for _, crashDelay := range []time.Duration{time.Second, 2 * time.Second, 2600 * time.Millisecond} {
+		runScenario(t, func(sim *simulation) {
+			started := newFixture(sim)
+			changer, failed := started.mounts[1], sim.getSite(2).nodes[:2]
+			heal := sim.network.cutSite(1)
+			sim.loop.Schedule(crashDelay, func() {
+				for _, node := range failed {
+					node.crashProcess()
+				}
+			})
+			changer.checkDuration("the refusal", 5*time.Second, func() {
+				if reply := changer.setAttributes(started.sourceFile, &pb.SetAttributes{Mode: new(uint32(syscall.S_IRUSR))}); reply.Code != pb.Code_CODE_UNREACHABLE {
+					sim.reportViolation("the change returned %v, expected CODE_UNREACHABLE", reply)
+				}
+			})
+			for _, node := range failed {
+				node.startProcess()
+			}
+			heal()
+			sim.checkRecovery()
+		})
+	}
+}

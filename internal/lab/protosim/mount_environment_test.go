@@ -20,6 +20,8 @@ func (mount *mount) IsConnected(number uint32) bool {
 	return !mount.isIsolated && !node.isIsolated && node.machine.Process != nil
 }
 
+func (mount *mount) HasRequestConnection(node uint32) bool { return mount.IsConnected(node) }
+
 func (mount *mount) Send(node uint32, message *pb.Message) {
 	if mutation := message.GetMutation(); mutation != nil {
 		mount.registerMutation(mutation)

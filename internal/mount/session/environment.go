@@ -61,6 +61,10 @@ func (env *environment) IsConnected(node uint32) bool {
 	return env.connection.getPeer(node, laneHeartbeat).GetConn() != nil
 }
 
+func (env *environment) HasRequestConnection(node uint32) bool {
+	return env.connection.getPeer(node, transport.LaneControl).GetConn() != nil
+}
+
 func (env *environment) HasUnreadBytes(node uint32) bool {
 	conn := env.connection.getPeer(node, laneHeartbeat).GetConn()
 	return conn != nil && conn.HasUnreadBytes()

@@ -42,6 +42,7 @@ func (*fixture) HasNode(uint32) bool               { return true }
 func (*fixture) GetLeader(uint32) uint32           { return 1 }
 func (*fixture) ListVoters(uint32) []uint32        { return []uint32{1} }
 func (*fixture) IsConnected(uint32) bool           { return true }
+func (*fixture) HasRequestConnection(uint32) bool  { return true }
 func (*fixture) HasUnreadBytes(uint32) bool        { return false }
 func (*fixture) DescribeSilentShard(uint32) string { return "" }
 func (*fixture) LogRefusal(uint64, uint32, string) {}

@@ -67,10 +67,10 @@ type request struct {
 	// message is immutable, and has only the request ID, the fragment, the class and the body.
 	message *pb.Message
 	// reply is set before done occurs. It stays nil if the session is stopped.
-	reply          *pb.Reply
-	done           Event
-	resendAt       clock.Instant
-	resendInterval time.Duration
+	reply                *pb.Reply
+	done                 Event
+	admittedAt, resendAt clock.Instant
+	resendInterval       time.Duration
 	// barrierID is the session's last request ID at the latest send. Until a later ID is answered, the
 	// request or its reply may be in a queue, where a copy would only add to the overload.
 	barrierID uint64
@@ -159,6 +159,7 @@ func (shard *shard) admitRequest(pending *request) (leader uint32, isAdmitted bo
 		shard.refuseRequestLocked(pending)
 		return 0, false
 	}
+	pending.admittedAt = now
 	shard.recordSendLocked(pending, now)
 	shard.requests[pending.message.RequestId] = pending
 	shard.expectAnswerLocked(now)

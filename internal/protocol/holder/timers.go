@@ -16,6 +16,8 @@ const (
 	// searchDelay is the silence after which the periodic heartbeat goes to all replicas of the shard.
 	// A new leader announces itself, so searching more often would only add to an overload.
 	searchDelay = 250 * time.Millisecond
+	// reconnectDelay is the silence in which a mount restores the connections that its own pause or a reset has ended.
+	reconnectDelay = time.Second
 	// idleTimeout is the time without use after which a shard gets too few heartbeats to keep its leases.
 	idleTimeout = 2 * time.Minute
 	// presenceInterval is the period of the heartbeats to an idle shard. They register the mount again if the shard has
@@ -151,6 +153,9 @@ func (shard *shard) checkSilenceLocked(current tick) time.Duration {
 	silence := current.now.Sub(shard.silentSince)
 	// The timeout starts at the latest answer, but at most one heartbeat interval before silentSince.
 	if min(silence+lease.RenewalInterval, current.now.Sub(cmp.Or(shard.lastAnswer, shard.silentSince))) < fragment.RefusalTimeout {
+		if silence >= reconnectDelay && len(shard.requests) > 0 && !shard.isMajorityConnected() {
+			shard.refuseOldRequestsLocked(current.now)
+		}
 		return silence
 	}
 	// The answer may be among the bytes that this process has had no time to read.
@@ -161,6 +166,25 @@ func (shard *shard) checkSilenceLocked(current tick) time.Duration {
 		}
 	}
 	return silence
+}
+
+func (shard *shard) isMajorityConnected() bool {
+	voters, connectedCount := shard.env.ListVoters(shard.number), 0
+	for _, node := range voters {
+		if shard.env.HasRequestConnection(node) {
+			connectedCount++
+		}
+	}
+	return 2*connectedCount > len(voters)
+}
+
+// refuseOldRequestsLocked counts the time in which the leader still answered, because a request may have spent it waiting for a cut.
+func (shard *shard) refuseOldRequestsLocked(now clock.Instant) {
+	for _, pending := range shard.listRequestsLocked() {
+		if now.Sub(pending.admittedAt) >= fragment.RefusalTimeout {
+			shard.refuseRequestLocked(pending)
+		}
+	}
 }
 
 // listDueRequestsLocked returns the requests to repeat, and a heartbeat whose answer lets the others be repeated.

@@ -23,6 +23,7 @@ func (*environment) HasNode(uint32) bool                    { return false }
 func (*environment) GetLeader(uint32) uint32                { return leaderNode }
 func (*environment) ListVoters(uint32) []uint32             { return []uint32{leaderNode} }
 func (*environment) IsConnected(uint32) bool                { return true }
+func (*environment) HasRequestConnection(uint32) bool       { return true }
 func (*environment) HasUnreadBytes(uint32) bool             { return false }
 func (*environment) DescribeSilentShard(uint32) string      { return "" }
 func (*environment) LogRefusal(uint64, uint32, string)      {}

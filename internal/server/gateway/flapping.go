@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -39,4 +40,41 @@ func (l *link) checkOutages() error {
 	names := l.gateway.names.Load()
 	return fmt.Errorf("%w: all routes from %s to %s were down for %s of the last %s",
 		ErrUnreachable, names.GetSiteName(l.gateway.site), names.GetSiteName(l.site), fragment.CutTimeout, outage.Window)
+}
+
+// stableDuration is for how long a link that flaps must work before calls leave the relay.
+const stableDuration = 10 * time.Second
+
+// relayUse describes the outages of a direct link in which a third site could relay.
+type relayUse struct {
+	isInOutage bool
+	// outageCount counts those that less than stableDuration separates. stableTime is that long after the latest.
+	outageCount int
+	stableTime  time.Duration
+}
+
+// recordRelayUse runs in each tick.
+func (l *link) recordRelayUse() {
+	direct, _ := l.getContacts()
+	isRelayed := !direct.isUp && direct.time != noContactTime && l.gateway.findRelay(l.site) != 0
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	use, now := &l.relayUse, l.gateway.getTime()
+	if now >= use.stableTime {
+		use.outageCount = 0
+	}
+	if isRelayed {
+		if !use.isInOutage {
+			use.outageCount++
+		}
+		use.stableTime = now + stableDuration
+	}
+	use.isInOutage = isRelayed || use.isInOutage && !direct.isUp
+}
+
+// prefersRelay reports whether the direct link flaps. Each outage would interrupt a call, and its caller would give up.
+func (l *link) prefersRelay() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.relayUse.outageCount > 1
 }

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 )
@@ -38,5 +39,22 @@ func TestOutagesAddUpToARefusal(t *testing.T) {
 				t.Errorf("%s: a call is refused during a contact", name)
 			}
 		})
+	}
+}
+
+func TestCallsKeepTheRelayWhileALinkFlaps(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1, testShape)
+	caller := c.nodes[11]
+	for range 2 {
+		c.getLink(1, 2).SetDown(true)
+		c.waitUntil("site 3 relays", func() bool { return caller.GetLinkStatuses()[0].RelaySite == 3 })
+		time.Sleep(5 * tickInterval)
+		c.getLink(1, 2).SetDown(false)
+		c.waitUntilConnected()
+	}
+	c.getLink(1, 2).SetDown(true)
+	if _, err := caller.CallWithPriority(t.Context(), 2, NewPriority(pb.Class_CLASS_DEMAND), serviceRead, encodeRead(0, 1)); err != nil {
+		t.Errorf("a call at the start of the third outage failed: %v", err)
 	}
 }

@@ -59,7 +59,8 @@ type link struct {
 	onward      []contact
 	loggedRoute string
 	// outages is empty unless this node acts as egress.
-	outages outage.History
+	outages  outage.History
+	relayUse relayUse
 }
 
 // ingress is a remote node that this node dials.
@@ -127,6 +128,7 @@ func (l *link) runTick(tickCount, tickNumber int) {
 	if len(sessions) > 0 && tickCount%idleProbeTicks == 0 {
 		contacts = l.gateway.describeContacts()
 	}
+	l.recordRelayUse()
 	flappingErr := l.recordOutage()
 	for _, s := range sessions {
 		if s.runTick(contacts); flappingErr != nil {

@@ -109,6 +109,11 @@ func (g *Gateway) routeCall(ctx context.Context, c *call, isForwarded bool) ([]b
 		if egress := l.getEgress(); !isForwarded && egress.node != g.node {
 			return g.forwardCall(ctx, l, egress, c)
 		}
+		if c.head.via == 0 && l.prefersRelay() {
+			if c.head.via = g.findRelay(l.site); c.head.via != 0 {
+				return g.routeCall(ctx, c, false)
+			}
+		}
 		if s := l.getSession(); s != nil {
 			return s.sendCall(ctx, c)
 		}
