@@ -21,6 +21,9 @@ func (volume *Volume) Close(ctx context.Context) error {
 	if volume.cleanupSlots.Acquire(volume.background, math.MaxInt64) == nil {
 		volume.cleanupSlots.Release(math.MaxInt64)
 	}
+	if err == nil { // A Create that was in progress has added its file since. After a refusal, that would only wait again.
+		err = volume.releaseAll(releaseWriter)
+	}
 	// A lock can guard any file or name, so no change may take effect after the first is released.
 	isIdle := volume.mutationSlots.Acquire(volume.background, math.MaxInt64) == nil
 	volume.refusesMutations.Store(true)

@@ -48,9 +48,6 @@ func (volume *Volume) Create(ctx context.Context, caller *pb.Credentials, direct
 	handle := volume.newHandle(caller, reply.Created, flags)
 	if grant := session.FindGrant(reply, reply.Created); create.AcquireWrite && volume.isWriterOf(grant.GetInode(), firstFence) {
 		volume.getFileWriter(handle.state).adoptFirstLease()
-		if volume.isClosing.Load() { // Close may have missed the file.
-			_ = releaseWriter(handle.state) // It has no write to lose.
-		}
 		entry.Attributes = buildAttributes(session.View{Inode: grant.Inode}, new(filebuffer.Buffer))
 	} else if entry.Attributes, err = volume.getResultAttributes(ctx, reply, reply.Created); err != nil {
 		handle.closeState()
