@@ -1,6 +1,6 @@
 # Earlier figures
 
-These figures are for commits up to `b8319d9`, except those of [the last section](#after-b8319d9). [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+These figures are for commits up to `b8319d9`, except those of [the last two sections](#after-b8319d9). [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
 
 Each target stands beside its roofline, the best peer and `baseline` (`60217f8`), the first commit that did
 the whole job. [scale.md](../docs/scale.md) has the figures for many clients and nodes.
@@ -297,3 +297,51 @@ its three rounds. `b8319d9` cannot seal.
 | `sealed_scene_warm` | 1.3x the local disk | 0.91 | 1.35 | **missed**: 1.5x |
 | `sealed_import_warm` | the same | 0.33 (0.32–0.34) | 0.50 (0.47–0.52) | **missed**: 1.5x |
 | `sealed_import_unseen` | the tree's transfer time + 3 s | about 17, for 2.1 GB | 10.7, with 1,023 MB of WAN traffic | met |
+
+## Format version 2
+
+The method is that of [docs/benchmarks.md](../docs/benchmarks.md#method).
+
+### Scenes of format version 2
+
+    tools/scenebench/run.py scene software --program roamfs --environment ENVIRONMENT --seed 401      # also 402 and 403
+
+Commit `9555a0f`, alternately with `b8319d9`. [scenebench](../tools/scenebench/README.md) describes the cases. The OpenUSD shot opens about 2,320 files
+of 311 to 394 MB, and reads 63 MB of them. The roofline of a cold case is the warm case. That of a warm case is the local disk.
+A result is the median of the differences or ratios within each run. Every load had the local disk's checksum.
+
+| Case | Target | Roofline, s | `b8319d9`, s | roamfs, s | WAN MB, `b8319d9` and roamfs | Result |
+|---|---|---|---|---|---|---|
+| `scene_handover` | warm + 2 s; WAN bytes within 1.1x the opened files | 2.75 | 97.4 (96.2–101.1) | 3.94 (3.62–4.03) | 316, 202 | met: + 1.2 s, 0.62x |
+| `scene_unseen` | warm + 7 s; 3x | 2.75 | 81.4 (81.4–83.0) | 5.80 (5.46–6.43) | 226, 554 | met: + 3.0 s, 1.7x |
+| `scene_sibling` | warm + 2 s | 2.75 | 26.1 (26.0–26.8) | 4.76 (4.67–4.78) | 87, 385 | **missed** in two runs of three: + 2.04 (1.89–2.30) s |
+| `scene_second_mount` | warm + 0.5 s; no file bytes | 2.75 | 7.50 (7.49–8.39) | 2.88 (2.69–3.16) | 41, 0.4 | met: + 0.2 s; a warm load has 0.3 MB |
+| `scene_warm` | 4.5x the local disk | 0.94 (0.85–1.03) | 6.08 (5.54–6.25) | 2.75 (2.46–2.79) | 52, 0.3 | met: 2.9x |
+| `import_handover` | warm + 3 s | 1.00 | 90.0 (88.9–90.5) | 3.21 (2.96–3.48) | 265, 229 | met: + 2.2 s |
+| `import_unseen` | warm + 12 s | 1.00 | 80.1 (77.9–80.6) | 8.86 (8.85–9.10) | 264, 882 | met: + 8.1 s |
+| `import_warm` | none | 0.36 (0.33–0.36) | 0.86 (0.79–1.06) | 1.00 (0.77–1.00) | 8.9, 4.1 | **slower** than `b8319d9`, within its range |
+
+Most of what the handover adds to the warm load is in opening the stage. Writing the library (`generate_library`) takes 37.0 (31.2–39.6) s,
+which is **slower** than the 30.3 (29.5–34.2) s of `b8319d9`.
+
+| Phase, s | Local disk | `scene_warm` | `scene_handover` | The same at `b8319d9` |
+|---|---|---|---|---|
+| Opening the stage | 0.40 | 0.40 | 1.28 | 3.48 |
+| Reading attributes | 0.18 | 0.41 | 0.62 | 3.69 |
+| Reading frame caches | 0.04 | 0.13 | 0.18 | 0.49 |
+| Resolving UDIM texture paths | 0.18 | 1.23 | 1.28 | 3.94 |
+| Reading texture tiles | 0.14 | 0.48 | 0.48 | 86.6 |
+
+### Failure scenarios of format version 2
+
+At full size, with each command's defaults, on idle VMs.
+
+| `roamfs bench` | Commit, cores, runs | Measured | Result |
+|---|---|---|---|
+| `ping-pong` | `f9e50a2`, 8, one | Settled migration uses 0.05% of the link, against 7.4% when every access moves a file. No call fails. | met |
+| `split-ownership` | `9555a0f`, 32, one | All 55 requirements of its nine rounds. In the round `released`, all files serve 1.43 s after the heal. | met |
+| | `3fcbd97`, 8, three | That takes 1.80, 2.35 and 2.14 s. | **missed** twice: the limit is 2 s |
+| `pointer-storm` | `9555a0f`, 32, three | 531 to 879 messages repair 201,003 pointers in 2.95 to 3.07 s. | met |
+| | | The p99 of unrelated traffic rises 2.81x, 1.93x and 2.36x at Tokyo, to 27 to 37 ms, and 1.18x to 1.80x at London. On another VM, `b8319d9` had 0.86x, 2.59x and 1.17x at Tokyo. | **missed** twice: the limit is 2x |
+| | `0a6d264`, 8, four | The repair takes 3.5 to 4.0 s, against 4.6 and 5.1 s at `b8319d9`. Storing has since been delayed by 0.6 s. | met |
+| | | The machine is saturated, and that p99 rises to 0.5 to 0.7 s at Tokyo, against 0.2 s at `b8319d9`. | **missed** |
