@@ -7,7 +7,8 @@ With --control, the mount is not paused.
 import itertools, os, time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from history_common import MIB, PAGE_SIZE, get_outcome, report_result, run_reproduction, start_fault_runner
+from core_common import get_outcome, start_fault_runner
+from history_common import MIB, PAGE_SIZE, report_result, run_reproduction
 
 RECORD_LENGTH = 24 * MIB
 

@@ -8,7 +8,8 @@ With --control, there is no cut.
 import os, time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from history_common import MIB, get_outcome, report_result, run_reproduction, start_fault_runner
+from core_common import get_outcome, start_fault_runner
+from history_common import MIB, report_result, run_reproduction
 
 PART_COUNT = 24
 

@@ -12,10 +12,12 @@ from history_common import MIB, get_content, report_result, run_reproduction
 MAX_CALL_SECONDS, LOAD_SECONDS, CALL_LENGTH = 10, 25, 512 << 10
 
 
-def write_until(path, deadline):
+def write_until(path, deadline, longest_seconds):
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
     while time.monotonic() < deadline:
+        start_time = time.monotonic()
         os.pwrite(descriptor, get_content(1, 2 * MIB), 0)
+        longest_seconds.value = max(longest_seconds.value, time.monotonic() - start_time)
         time.sleep(0.02)
     os.close(descriptor)
 
@@ -24,8 +26,8 @@ def check_promise(simulation, is_control):
     directory = Path(simulation.get_mount_point("vancouver-1"), "shot")
     directory.mkdir(), (directory / "cache").write_bytes(get_content(2, 4 * MIB))
     simulation.run_roamfs("hold", directory, "--at", "vancouver").check_returncode()
-    deadline = time.monotonic() + LOAD_SECONDS
-    writers = [multiprocessing.Process(target=write_until, args=(f"{simulation.get_mount_point(mount)}/shot/{mount if is_control else 'cache'}", deadline))
+    deadline, longest_seconds = time.monotonic() + LOAD_SECONDS, multiprocessing.Value("d")
+    writers = [multiprocessing.Process(target=write_until, args=(f"{simulation.get_mount_point(mount)}/shot/{mount if is_control else 'cache'}", deadline, longest_seconds))
                for mount in simulation.mounts]
     for writer in writers:
         writer.start()
@@ -38,7 +40,8 @@ def check_promise(simulation, is_control):
     os.close(destination)
     for writer in writers:
         writer.join()
-    return report_result(f"one sendfile of {byte_count} bytes took {duration:.1f} s; at most {MAX_CALL_SECONDS} s", duration <= MAX_CALL_SECONDS, True)
+    calls = {f"one sendfile of {byte_count} bytes": duration, "one pwrite": longest_seconds.value}
+    return all([report_result(f"{call} took {seconds:.1f} s; at most {MAX_CALL_SECONDS} s", seconds <= MAX_CALL_SECONDS, True) for call, seconds in calls.items()])
 
 
 run_reproduction(check_promise, rtt_ms=150, shard_count=2, mounts_per_site=8 if "--many" in sys.argv else 2)
