@@ -54,6 +54,6 @@ A read that finds a large write of its own mount in progress waits for its end. 
 | A large read of two threads outside the PID namespace, through one descriptor and of one range | Their requests have thread 0 and one lock owner, so nothing tells whose part is next. |
 | A `readv` of over 256 short segments, under the default limit of pages | Not built. Each read from 256 bytes on could be such a part, so ordinary sequential reads would get `EINTR`. |
 | `stat` and mappings on the writer's own mount see the first parts of a large write, as on ext4 | Not built. The write may be waiting for that page fault. |
-| Zeros past the end | Not tried again. In the current `fs/fuse/file.c`, `fuse_splice_read` makes direct reads for a direct handle, which leaves older kernels and `--cached-reads`. No script provokes it. |
-| The old end of file during an append, and old attributes for an instant | Not tried. docs/posix.md has the step of the kernel behind each. No script provokes them. |
+| Zeros past the end | No sound fix: `filemap_splice_read` takes the page and then the size under no lock, and the kernel does not tell who holds a page ([kernel-cache.md](kernel-cache.md)). Debian's 6.12.124 makes direct reads for a direct handle, which ends it without `--cached-reads`. Linux 7.3.0 does not: `sendfile` returned cached bytes while the mount was stopped. No script provokes it. |
+| The old end of file during an append, and old attributes for an instant | Not fixed. `fuse_change_attributes_common` marks the attributes valid before it stores them. For a directory, having the kernel ignore each reply until the old timeout has ended would cover all but SETATTR; that was not built. Three threads made 62 million `fstat` calls during 5,230 changes on 4 busy cores, and got no old link count. |
 | A hypervisor's pause | [lease-clock.md](lease-clock.md) argues that no system with read leases avoids it. No experiment ran: it needs control of the hypervisor. |

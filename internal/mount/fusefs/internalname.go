@@ -158,7 +158,7 @@ func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64)) (
 	defer removeName()
 	result := make(chan error, 2)
 	go func() {
-		result <- fs.device.UseOwnRoot(func(rootPath string) error {
+		result <- fs.useOwnRoot(func(rootPath string) error {
 			path := filepath.Join(rootPath, name)
 			size, err := getKernelSize(unix.AT_FDCWD, path)
 			if err != nil {
@@ -188,7 +188,7 @@ func (backend cacheBackend) UseInode(file uint64, admitReply func() bool, use fu
 		return nil
 	})
 	defer removeName()
-	return backend.fs.device.UseOwnRoot(func(rootPath string) error {
+	return backend.fs.useOwnRoot(func(rootPath string) error {
 		path := filepath.Join(rootPath, name)
 		descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 		if err != nil {

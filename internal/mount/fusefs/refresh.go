@@ -41,6 +41,13 @@ type permissionRefresher struct {
 	awaitedRelocations sync.Map
 }
 
+// registerThread makes isOwnRequest recognise the calling thread, to which the goroutine must be locked.
+func (refresher *permissionRefresher) registerThread() (unregister func()) {
+	thread := uint32(unix.Gettid())
+	refresher.threads.Store(thread, nil)
+	return func() { refresher.threads.Delete(thread) }
+}
+
 func (refresher *permissionRefresher) isOwnRequest(request request) bool {
 	_, isOwn := refresher.threads.Load(request.Pid)
 	return isOwn
@@ -69,9 +76,7 @@ func (fs *fileSystem) fetchRefreshed(request request, fetch func() (volume.Attri
 // useOwnMount is Device.UseOwnRoot for calls whose requests isOwnRequest recognises.
 func (fs *fileSystem) useOwnMount(makeCalls func(mountPoint string) error) error {
 	return fs.device.UseOwnRoot(func(mountPoint string) error {
-		thread := uint32(unix.Gettid())
-		fs.refresher.threads.Store(thread, nil)
-		defer fs.refresher.threads.Delete(thread)
+		defer fs.refresher.registerThread()()
 		return makeCalls(mountPoint)
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -289,14 +288,8 @@ func (fs *fileSystem) followDirectory(nodeID uint64, directory volume.Attributes
 
 // listWorkingDirectories returns those of the visible processes that are in this mount. It sends no request to any file system.
 func (fs *fileSystem) listWorkingDirectories() (directories []uint64) {
-	major, minor := fs.device.GetNumber()
-	processes, _ := os.ReadDir("/proc") // Without it, the kernel's next request still corrects a directory.
-	for _, process := range processes {
-		var status unix.Statx_t
-		err := unix.Statx(unix.AT_FDCWD, filepath.Join("/proc", process.Name(), "cwd"), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
-		if err == nil && int(status.Dev_major) == major && int(status.Dev_minor) == minor {
-			directories = append(directories, status.Ino)
-		}
+	for _, inode := range fs.iterateWorkingDirectories {
+		directories = append(directories, inode)
 	}
 	return directories
 }
