@@ -45,8 +45,8 @@ func TestWaitForClosesCoversAWithheldRelease(t *testing.T) {
 	}
 }
 
+// It runs alone: a child process of another test would send a FLUSH at its exec, after which the handle may be closed.
 func TestWaitForClosesIgnoresTheReadsOfAnOpenHandle(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	mount.addFile("file", "1")
 	file := mount.openFile("file", os.O_RDONLY)
