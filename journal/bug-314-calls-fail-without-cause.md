@@ -11,6 +11,7 @@
 | A store gets `SIGBUS` while other mounts change the file's size | A regression of 321, found by the fixer with mapped stores in the workload `mixed`. The lookup that restores the size for `O_APPEND` waited for a READ, which waited for the write lease and so for a recall. That left the lookup behind, and the READ had to fail. | Fixed once the file has had a page: that lookup then needs the write lease. Until this mount's next write, an append's position can therefore be the marker (310). The race remains for the first page, and for another thread's `SEEK_END` or `open`. | `TestSizeOfAFileWithStoresIsRestoredOnlyUnderTheWriteLease` |
 | An asynchronous read gives `EINTR` beside a mapping | Its destination may be a page that was just written back (302). | Tried and failed. io_uring repeats a read after `EAGAIN`, but on 7.3.0-fc-v793 only once, and from a worker thread with no earlier request, so the repetition failed too. AIO repeats nothing. | |
 | A truncation gives `EINTR` beside a mapping | A page became dirty after its probe (303). | Not fixed. The kernel sends no write-back until the reply, the recall needs one, and only `truncate` of a path is repeated after `ESTALE`. | |
+| A new descriptor gets `EIO` long after a loss of stores | Inferred from the logs of `mixed`: the kernel writes back through a handle that has failed for good, and that counts as a new loss. | Not tried. It ends when the old descriptors are closed and unmapped. | |
 | `pwrite` gives `EINTR`, or io_uring `EAGAIN` | It may be an overtaken `RWF_APPEND`. | Not fixed; see bug 305. | |
 | `SEEK_END` fails after `umount -l` | The mount looks up names through its mount point. | Fixed for a mount by root: it uses a clone from `open_tree`. That keeps the connection alive, so it is closed 50 ms after the last file. A descriptor of the root itself would make `umount` fail after a `close`, whose RELEASE is asynchronous. Without that clone, the mount walks up from the working directory of any process in it. The error remains if there is neither: a file leads to no directory, and without root only a descriptor, which makes the mount busy, outlasts the unmount. | `TestSeekToTheEndFollowsARemoteChangeAfterALazyUnmount`, `TestSeekToTheEndWorksOnAFileThatWasOpenedAfterALazyUnmount` |
 | A killed mount may not exit | | Not tried. | |

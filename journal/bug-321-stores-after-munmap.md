@@ -27,5 +27,6 @@ the page is still filled without the lease. The check of 322 then fails its stor
 
 **Cost.** The first page fault takes a round trip to the owner and a log entry, also for a reader with `O_RDWR`. Each `stat` at another mount drops the pages. The file moves by itself only to the mapping site.
 Other mounts wait 3 s for a dead mount that has such pages, as for any writer.
+Page faults take turns with the writers: with clients at three sites faulting in one file, node and link faults and a loaded machine, 21 calls of a run of 15 minutes took over 10 s, one of them 27 s (610).
 
 **Tests.** `TestKernelWritePaths/StoresPrecedeALaterSave`, `TestUnmappingPublishesTheStoresThatAnOwnDropHasTaken`. `TestRecallDoesNotWaitForALookupThatWaitsForTheLeaseOfADirtyPage` replaces the test that required the early answer without a recall.

@@ -1,6 +1,7 @@
 # 332: a store replaced a saved append with zeros
 
 **Found by** the fixer of 321, with mapped stores and faults in the workload `mixed`: one zeroed append, and one `sendfile` with zeros, in 58,793 linearized operations (Linux 7.3.0-fc-v793).
+The independent tester of the core (a model) found it too, before 321, with `link` and with `chown` beside another mount's appends.
 
 **Cause.** A thread that stores a new size calls `truncate_pagecache`, which waits for a READ of the last page and then zeroes it beyond that size. The mount therefore lowers the size of an open file only with its own lookups, whose end it knows.
 Two other replies did it too: a LOOKUP with new permissions, which the kernel must not ignore, and a LINK. If another mount extended the file while the READ waited, the new bytes were zeroed, and a write-back took those zeros for stores.
@@ -14,4 +15,5 @@ Two other replies did it too: a LOOKUP with new permissions, which the kernel mu
 
 **Cost.** The next permission check or `stat` sends a GETATTR.
 
-**Tests.** `TestReplyWithAnInodeZeroesNoBytesOfALaterFill`. A script with real processes and timed calls did not hit the race.
+**Tests.** `TestReplyWithAnInodeZeroesNoBytesOfALaterFill`. `link_overwrites_saved_append_with_zeros.py` zeroed 292 bytes before the fix, 1,518 with `--chown`, and none after.
+`link_zeroes_appended_bytes_in_mapping.py` missed 61 appends before, and none after. A second run of `mixed` had no wrong result in 60,582 operations. A script with timed calls did not hit the race.

@@ -94,7 +94,7 @@ func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, 
 		return fuse.OpenOut{Fh: number, OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
 	}
 	if file.kind.MayStore {
-		fs.mappings.AddHandle(attributes.ID)
+		fs.mappings.AddHandle(attributes.ID, handle)
 	}
 	output := fuse.OpenOut{Fh: number, OpenFlags: fuse.FOPEN_KEEP_CACHE}
 	if isCached := fs.readPolicy == cacheAlways || fs.readPolicy == cacheUnlessContended && !isContended; !isCached || !isReadOnly(flags) {

@@ -22,6 +22,7 @@ const (
 
 type queuedPatch struct {
 	filebuffer.Patch
+	// handle is guarded by mappedFile.mutex.
 	handle Handle
 	// removed is closed when the patch has been applied or lost.
 	removed chan struct{}
@@ -95,18 +96,22 @@ func (file *mappedFile) waitForQueue() error {
 	}
 }
 
-// finishPatches returns once no queued patch uses handle.
+// finishPatches returns once no queued patch uses handle. The kernel has chosen it arbitrarily, so another one takes them over if it can.
 func (file *mappedFile) finishPatches(handle Handle) {
 	var hasPatches bool
 	file.mutex.Lock()
+	file.handles = slices.DeleteFunc(file.handles, func(other Handle) bool { return other == handle })
 	for _, patch := range file.queue {
-		if patch.handle == handle {
-			patch.isLastAttempt, hasPatches = true, true
+		if patch.handle != handle {
+			continue
+		}
+		if hasPatches, patch.isLastAttempt = true, len(file.handles) == 0; !patch.isLastAttempt {
+			patch.handle = file.handles[len(file.handles)-1]
 		}
 	}
 	file.mutex.Unlock()
 	if hasPatches {
-		_ = file.waitForQueue() // A refusal has reported the loss.
+		_ = file.waitForQueue() // The running attempt may be using handle. A refusal has reported any loss.
 	}
 }
 

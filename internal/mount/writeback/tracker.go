@@ -66,7 +66,7 @@ type Tracker struct {
 type mappedFile struct {
 	tracker *Tracker
 	id      uint64
-	// handleCount is guarded by Tracker.mutex.
+	// handleCount is guarded by Tracker.mutex. It includes the handles that are being removed.
 	handleCount int
 	// lossCount counts the losses whose pages have not been dropped yet.
 	lossCount atomic.Int64
@@ -76,6 +76,8 @@ type mappedFile struct {
 	// cleanPages has what the kernel's pages held when they were last clean, by offset. evictedPages
 	// is its previous value while the kernel drops those pages. The contents are immutable.
 	cleanPages, evictedPages map[uint64]cleanPage
+	// handles are those that can take over a patch.
+	handles []Handle
 	// isRemoved states that the file is no longer tracked.
 	isRemoved bool
 	// wasFilled states that a page has been recorded.
@@ -109,7 +111,7 @@ func (tracker *Tracker) addFilledFiles(count int64) {
 }
 
 // AddHandle records a handle of the file id that is open for reading and writing.
-func (tracker *Tracker) AddHandle(id uint64) {
+func (tracker *Tracker) AddHandle(id uint64, handle Handle) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	file := tracker.findFile(id)
@@ -118,6 +120,9 @@ func (tracker *Tracker) AddHandle(id uint64) {
 		tracker.files.Store(id, file)
 	}
 	file.handleCount++
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	file.handles = append(file.handles, handle)
 }
 
 // RemoveHandle is the inverse of AddHandle. The tracker does not use handle afterwards.

@@ -38,7 +38,7 @@ func newTestFile(limits Limits, content []byte) *testFile {
 	file := &testFile{content: content, leaseGranted: make(chan struct{})}
 	close(file.leaseGranted)
 	file.Tracker = New(file, limits)
-	file.AddHandle(fileID)
+	file.AddHandle(fileID, file)
 	return file
 }
 
@@ -179,6 +179,19 @@ func TestRefusedStoresAreRetriedUntilTheirHandleEnds(t *testing.T) {
 		if pageCount, queuedBytes := file.pageCount.Load(), file.queuedBytes.Load(); pageCount != 0 || queuedBytes != 0 {
 			t.Errorf("%d pages and %d queued bytes remain, expected none", pageCount, queuedBytes)
 		}
+	})
+}
+
+func TestRefusedStoresPassToAnotherHandle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := newTestFile(DefaultLimits, []byte("...."))
+		file.AddHandle(fileID, &struct{ *testFile }{file})
+		file.setApplyError(syscall.EHOSTUNREACH)
+		file.storeFirstByte('S')
+		file.RemoveHandle(fileID, file)
+		file.setApplyError(nil)
+		time.Sleep(retryInterval)
+		file.expectState(t, "S...", nil)
 	})
 }
 
