@@ -265,7 +265,13 @@ func TestOnlyTheFirstCutInAMinuteDiscardsALowRateEstimate(t *testing.T) {
 	l := c.nodes[11].getLinks()[2]
 	for _, expectedRate := range []float64{initialRate, minRate} {
 		c.setSiteIsolated(2, true)
-		c.waitUntil("the site is unreachable", func() bool { return l.checkReachability() != nil })
+		// A starved process keeps its sessions, and their rates, after the site has become unreachable.
+		c.waitUntil("the site is unreachable and has no session", func() bool {
+			isUnreachable := l.checkReachability() != nil
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			return isUnreachable && len(l.sessions) == 0
+		})
 		l.rate.Store(minRate)
 		c.setSiteIsolated(2, false)
 		c.waitUntilConnected()
