@@ -1,10 +1,13 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -185,4 +188,33 @@ func BenchmarkRebuild(b *testing.B) {
 	}
 	b.ReportMetric(votersDuration.Seconds()/float64(b.N), "s-to-voters")
 	b.ReportMetric(extentsDuration.Seconds()/float64(b.N), "s-to-extents")
+}
+
+func TestDrainThatCannotFinishFails(t *testing.T) {
+	t.Parallel()
+	for expected, interrupt := range map[string]func(*testcluster.Cluster) error{
+		"would leave 2 active nodes": func(c *testcluster.Cluster) error { c.StopNode(2); return nil },
+		"was cancelled":              func(c *testcluster.Cluster) error { return c.Admin.CancelDrain(t.Context(), 1, 1) },
+	} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{ShardCount: 1, ConfigureNode: func(_ uint32, config *node.Config) {
+				if config.Cluster.ReplacementTimeout.Duration = 6 * time.Second; config.Credentials.GetIdentity().Node == 4 {
+					config.CapacityBytes = 1 // It never completes its copy.
+				}
+			}})
+			waitUntilFullyReplicated(t, c, len(newTestMount(c, 1).saveFiles(t, 3)))
+			requireNoError(t, c.Admin.AddNode(t.Context(), c.GetConfig(0).GetSite(1), c.DeclareNode(1, true)))
+			c.StartNode(4)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			drained, progressCount := make(chan error, 1), atomic.Int32{}
+			go func() { drained <- c.Admin.DrainNode(ctx, 1, 1, func(count int) { progressCount.Store(int32(count)) }) }()
+			c.WaitUntil("node 1 has only its extents left", func() bool { return progressCount.Load() == 1 })
+			requireNoError(t, interrupt(c))
+			if err := <-drained; err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("the drain has ended with %v, expected %q", err, expected)
+			}
+		})
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 const (
@@ -66,22 +67,33 @@ func (client *Client) AnnounceSite(ctx context.Context, receiver uint32, site *c
 }
 
 // DrainNode moves all replicas off node and returns when it has none. It calls reportProgress with
-// each new count. The site continues if ctx ends.
+// each new count. The site continues if ctx ends, or once it has enough active nodes again.
 func (client *Client) DrainNode(ctx context.Context, site, node uint32, reportProgress func(replicaCount int)) error {
 	if err := client.changeMembership(ctx, site, &pb.MembershipChange{DrainedNode: node}); err != nil {
 		return err
 	}
+	var drainVersion uint64
 	for previousCount := -1; ; time.Sleep(pollInterval) {
-		replicaCount, err := client.countReplicas(ctx, site, node)
+		status, err := client.waitForLeaders(ctx, site)
 		if err != nil {
 			return err
 		}
+		replicaCount := status.GetNode(node).ReplicaCount
 		if replicaCount != previousCount {
 			reportProgress(replicaCount)
 			previousCount = replicaCount
 		}
 		if replicaCount == 0 {
 			return nil
+		}
+		// The first status may have the map from before the change.
+		if sitemap.FindNode(status.Map, node).GetState() == pb.SiteNodeState_SITE_NODE_STATE_DRAINING {
+			if err := sitemap.CheckDrain(status.Map, node); err != nil {
+				return fmt.Errorf("the drain of %q waits, because another node is dead or draining: %w", client.GetNodeName(node), err)
+			}
+			drainVersion = status.Map.Version
+		} else if drainVersion != 0 && status.Map.Version > drainVersion {
+			return fmt.Errorf("the drain of %q was cancelled", client.GetNodeName(node))
 		}
 	}
 }
@@ -93,11 +105,11 @@ func (client *Client) CancelDrain(ctx context.Context, site, node uint32) error 
 
 // RemoveNode removes a node without replicas from the cluster. Its number is never used again.
 func (client *Client) RemoveNode(ctx context.Context, site, node uint32) error {
-	replicaCount, err := client.countReplicas(ctx, site, node)
+	status, err := client.waitForLeaders(ctx, site)
 	if err != nil {
 		return err
 	}
-	if replicaCount > 0 {
+	if replicaCount := status.GetNode(node).ReplicaCount; replicaCount > 0 {
 		return fmt.Errorf("node %q still has %d replicas: drain it first", client.GetNodeName(node), replicaCount)
 	}
 	change := &pb.MembershipChange{RemovedNode: node}
@@ -107,18 +119,18 @@ func (client *Client) RemoveNode(ctx context.Context, site, node uint32) error {
 	return client.changeOtherSites(ctx, site, change)
 }
 
-// countReplicas waits until every shard has a leader, because only a leader knows its group's members.
-func (client *Client) countReplicas(ctx context.Context, site, node uint32) (int, error) {
+// waitForLeaders returns the first status in which every shard has a leader, because only a leader knows its group's members.
+func (client *Client) waitForLeaders(ctx context.Context, site uint32) (SiteStatus, error) {
 	for deadline := time.Now().Add(changeTimeout); ; time.Sleep(pollInterval) {
 		status := client.GetSiteStatus(ctx, site)
 		switch {
 		case status.IsReachable && len(status.LeaderlessShards) == 0:
-			return status.GetNode(node).ReplicaCount, nil
+			return status, nil
 		case ctx.Err() != nil:
-			return 0, ctx.Err()
+			return status, ctx.Err()
 		case time.Now().After(deadline):
 			cause := cmp.Or(status.Error, fmt.Sprintf("shards %v have no leader", status.LeaderlessShards))
-			return 0, fmt.Errorf("site %q: %s", status.Name, cause)
+			return status, fmt.Errorf("site %q: %s", status.Name, cause)
 		}
 	}
 }

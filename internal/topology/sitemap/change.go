@@ -94,6 +94,11 @@ func drainNode(siteMap *pb.SiteMap, number uint32) error {
 	if err := setNodeState(siteMap, number, pb.SiteNodeState_SITE_NODE_STATE_DRAINING); err != nil {
 		return err
 	}
+	return CheckDrain(siteMap, number)
+}
+
+// CheckDrain fails if too few nodes are active to take the replicas of the draining node number.
+func CheckDrain(siteMap *pb.SiteMap, number uint32) error {
 	activeCount := 0
 	for _, node := range siteMap.Nodes {
 		if node.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
