@@ -11,7 +11,7 @@
 
 The fix of bug 305 first set the marker at each open after a truncation, which added to this bug. Such an open now reads the kernel's size back (`TestOpenAfterATruncationLeavesTheKernelTheTrueSize`).
 
-**Not fixed:** `statx(AT_STATX_DONT_SYNC)`, `FIONREAD`, the position after an append, and `SIGXFSZ`. Their scripts still fail. So does a lock from the end of an append-only descriptor if the caller is untraceable, or if its start would be negative at the outdated size.
+**Not fixed:** `statx(AT_STATX_DONT_SYNC)`, `FIONREAD`, the position after an append, and `SIGXFSZ`. Their scripts still fail. A lock from the end of an append-only descriptor is still wrong for an untraceable caller. If its start is negative at the outdated size, `flock64_to_posix_lock` returns `EINVAL` before any request (`lock_before_end_is_rejected.py`). The marker would end both, and give each `>>` the risk of `SIGXFSZ`.
 
 ## Why no complete fix exists
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -83,4 +84,31 @@ func TestLargeReadsHaveOneVersion(t *testing.T) {
 			harness.RequireNoError(t, writes.Wait())
 		}
 	}
+}
+
+// TestLargeWriteFromAMappingOfItsFileIsWhole needs page faults between the parts, while another mount waits for the write lease.
+func TestLargeWriteFromAMappingOfItsFileIsWhole(t *testing.T) {
+	const length, writeCount = 8 << 20, 3
+	cluster := harness.StartCluster(t, buildTopology(1, 2))
+	file := openTestFile(t, cluster.GetPath("vancouver-1", "file"), os.O_CREATE|os.O_RDWR)
+	_, err := file.Write(make([]byte, length))
+	harness.RequireNoError(t, errors.Join(err, file.Sync()))
+	var poller errgroup.Group
+	var isFinished atomic.Bool
+	poller.Go(func() (err error) {
+		for ; err == nil && !isFinished.Load(); time.Sleep(10 * time.Millisecond) {
+			_, err = os.Stat(cluster.GetPath("vancouver-2", "file"))
+		}
+		return err
+	})
+	for range writeCount {
+		source, err := syscall.Mmap(int(file.Fd()), 0, length, syscall.PROT_READ, syscall.MAP_SHARED)
+		harness.RequireNoError(t, err)
+		if count, err := syscall.Pwrite(int(file.Fd()), source, length); count != length {
+			t.Errorf("pwrite returned %d (error %v), expected %d", count, err, length)
+		}
+		harness.RequireNoError(t, syscall.Munmap(source))
+	}
+	isFinished.Store(true)
+	harness.RequireNoError(t, poller.Wait())
 }

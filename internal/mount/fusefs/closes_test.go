@@ -58,4 +58,6 @@ func TestWaitForClosesIgnoresTheReadsOfAnOpenHandle(t *testing.T) {
 			t.Errorf("the wait took %v, expected none for the READ", time.Since(start))
 		}
 	})
+	_, err := readWithSendfile(file, 1, 0) // The daemon would otherwise stop during that READ.
+	checkError(t, err)
 }

@@ -2,10 +2,12 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -52,6 +54,8 @@ type splitWriteState struct {
 	call, awaitedCall SplitWrite
 	// dueFence is the lease whose release was deferred, and partFence that of the latest write.
 	dueFence, partFence uint64
+	// closingFence is the latest lease whose release has begun to write pages back.
+	closingFence uint64
 }
 
 func (state *splitWriteState) isInProgress() bool { return state.call != nil && !state.call.HasEnded() }
@@ -66,11 +70,7 @@ func (writer *fileWriter) getReleaseMode() commitMode {
 		writer.split.awaitedCall = call
 		go func() {
 			call.WaitForEnd()
-			writer.operation.Lock()
-			defer writer.operation.Unlock()
-			if writer.Fence == fence {
-				writer.setTimer(0)
-			}
+			_ = writer.releaseFileLease(fence, writer.getReleaseMode) // The timer repeats a refused commit, and the owner its request.
 		}()
 	}
 	return commitAndKeep
@@ -81,16 +81,25 @@ func (writer *fileWriter) isReleaseDue() bool {
 	return writer.Fence != 0 && writer.Fence == writer.split.dueFence && !writer.split.isInProgress()
 }
 
-// beginWritePart precedes each change of the buffer, and reports whether it may be one of several parts. The caller holds operation.
+// beginWritePart precedes each change of the buffer, and reports whether it may be one of several parts. The caller holds operation, which it can unlock meanwhile.
 func (writer *fileWriter) beginWritePart(ctx context.Context) (mayBePart bool, err error) {
 	if getWriteHook(ctx) == nil {
 		return false, nil
 	}
-	if writer.isReleaseDue() { // A series of calls would otherwise keep the lease for good.
-		writer.split.dueFence = 0
-		err = writer.commitOrDiscard(commitAndRelease)
-	}
 	call, mayContinue := ctx.Value(splitWriteKey{}).(SplitWrite)
+	// A series of calls would otherwise keep the lease for good, and no page would be filled during one under a closing lease.
+	for released := uint64(0); err == nil && writer.Fence != 0 && writer.Fence != released; {
+		if isClosing := writer.Fence == writer.split.closingFence; !writer.isReleaseDue() && (!isClosing || !mayContinue || writer.split.isInProgress()) {
+			break
+		}
+		isCreate := writer.pending != nil
+		released, writer.split.dueFence = writer.Fence, 0
+		writer.operation.Unlock()
+		err = writer.releaseFileLease(released, getUndeferredMode)
+		if writer.operation.Lock(); errors.Is(err, session.ErrFenced) && !isCreate { // The handles that wrote have that failure.
+			err = nil
+		}
+	}
 	if mayContinue {
 		writer.split.call = call
 	}

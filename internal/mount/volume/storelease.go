@@ -124,14 +124,15 @@ func (writer *fileWriter) beginRelease() bool {
 }
 
 // releaseFileLease commits the buffer and the stores of all mappings, and releases the lease with fence if getMode
-// selects that. No page is filled under it afterwards, so a deferred release needs no further write-back.
+// selects that. A release that getMode defers stops no fill, because the write that it waits for may need one.
 func (writer *fileWriter) releaseFileLease(fence uint64, getMode func() commitMode) error {
 	writer.stores.releaseMutex.Lock()
 	defer writer.stores.releaseMutex.Unlock()
 	// The call that acquired the lease holds operation until it has used it.
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
-	if writer.Fence == fence && fence != 0 && !writer.beginRelease() {
+	if writer.Fence == fence && fence != 0 && getMode() == commitAndRelease && !writer.beginRelease() {
+		writer.split.closingFence = fence
 		writer.operation.Unlock() // ApplyPatches needs it.
 		err := writer.writeBackPages(fence)
 		if writer.operation.Lock(); err != nil {
@@ -170,6 +171,8 @@ func (writer *fileWriter) lockWithoutLease() (err error) {
 		if writer.operation.Unlock(); fence == released {
 			return err
 		}
-		released, err = fence, writer.releaseFileLease(fence, func() commitMode { return commitAndRelease })
+		released, err = fence, writer.releaseFileLease(fence, getUndeferredMode)
 	}
 }
+
+func getUndeferredMode() commitMode { return commitAndRelease }
