@@ -21,6 +21,9 @@ In the one instrumented run with refusals, the leader was announced, but the con
 **Why some of it must remain.** A node that gets no processor for 4 s sends exactly what a paused one sends, and the brief demands a refusal within 5 s when a majority is paused. The same holds for a starved mount and its fence. Only keeping the
 processes below that limit helps, which they cannot do against other processes.
 
-**Left to try.** A longer silence timeout for a node's end of a mount's connection. One heartbeat per mount and node instead of per shard ([overload.md](overload.md#open)).
+**Second attempt, not kept.** A node's end of a mount's connection got a silence timeout of 10 s. On two cores, the command above then had no refusal in 5 runs, and the unchanged program had 4 in one of 6.
+That shows no difference, and no run logged which end had closed a connection.
+
+**Left to try.** That timeout under a load which fails reliably. One heartbeat per mount and node instead of per shard ([overload.md](overload.md#open)).
 
 **Test.** `known/overloaded_nodes_refuse_calls` starves the nodes of one site, and is an expected failure.

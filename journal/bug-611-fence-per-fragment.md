@@ -37,3 +37,12 @@ The real `ls -l` took 6.5 s, because it first waited for the directory itself. A
 A mount that cannot trace its callers also still waits for each directory of a path: the kernel asks for permissions and for `stat` with one request.
 
 **Test.** `history/dead_mount_is_fenced_per_fragment` is an expected failure for its `ls -l`.
+
+## Open: a failover restarts the wait
+
+**Found by** the history checker with `--overlap` and seed 2, on four loaded cores. Mounts were killed, and nodes 2.95 s later. Many calls took 6 to 7 s, and one rename 10.1 s.
+
+The old leader had almost waited out the dead mount's lease. Its successor cannot know when that was last renewed, and waits 3 s again. By the times in the logs, the rename then met the fence of one more file.
+Logging the silence of a mount, as is done for a peer, would shorten the second wait. That was not built. The same run showed bug [626](bug-626-dead-mount-delays-two-leaders.md).
+
+`history/promises_with_all_methods` accepts a call of up to 13 s that overlaps faults of a mount and of a node.

@@ -230,3 +230,22 @@ func TestOwnerRegainsItsFileWhileOutagesAddUpToACut(t *testing.T) {
 		})
 	}
 }
+
+// The first new leader waits for the leases of the dead mount. The leadership then moves again, as it does when a node returns.
+func TestOnlyOneLeaderWaitsForADeadMount(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 1, shardCount: 1})
+		changer, dead := sim.startMount(1, largeCacheBytes), sim.startMount(1, largeCacheBytes)
+		_, file := changer.createPopulated("directory")
+		dead.runTask(func() { dead.readFragment(file, query{}) })
+		dead.crashProcess()
+		for _, delay := range []time.Duration{4 * time.Second, 100 * time.Millisecond} {
+			leader := sim.getSite(1).groups[0].leader
+			leader.process.Schedule(0, func() { leader.raftGroup.TransferLeadership(leader.node.machine.Node%nodesPerSite + 1) })
+			if sim.runFor(delay); sim.getSite(1).groups[0].leader == leader {
+				sim.reportViolation("the leader is unchanged %v after the transfer", delay)
+			}
+		}
+		changer.checkDuration("the change", time.Second, func() { changer.expectSuccess("save", changer.saveFile(file, true)) })
+	})
+}

@@ -51,7 +51,9 @@ func (registry *holderRegistry) recoverLeases() {
 		deadline := now.Add(max(resetInterval, time.Duration(len(registry.unrecoveredHolders))*resetSpacing))
 		for _, holder := range slices.SortedFunc(maps.Keys(registry.unrecoveredHolders), lease.Holder.Compare) {
 			if end := registry.unrecoveredHolders[holder]; end <= now {
-				registry.markReset(holder)
+				if registry.markReset(holder); holder.Mount != 0 {
+					registry.startRemoval(holder) // The next leader would wait for a dead mount again.
+				}
 			} else {
 				deadline = min(deadline, end)
 				reset := &pb.Recalls{Session: lease.GetFirstSession(registry.config.Term)}

@@ -1,16 +1,18 @@
 """A history with each system call, RWF_APPEND and overlapping faults breaks a promise at times.
 
-A call can take over 10 s while other mounts take their turns on its file (bug 610). Each other violation is a new bug.
+A call can take over 10 s while other mounts take their turns on its file (bug 610), or when a node fails while a
+mount is dead (611). A refusal can be late when a node fails while a link flaps (607). Each other violation is a new bug.
 With --control the run has only the general profile.
 """
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
-STALL_LIMIT_NS, MIN_TURN_COUNT = 10e9, 3
+STALL_LIMIT_NS, MIN_TURN_COUNT, TIMEOUT_SECONDS = 10e9, 3, 3
 CHANGING_KINDS = {"write", "append", "truncate", "extend", "replace", "rename", "set_attribute"}
 
 
@@ -30,6 +32,15 @@ def is_behind_writers(operations):
     return min((count_turns(slow) for slow in operations if slow.get("longest_call_ns", 0) > STALL_LIMIT_NS), default=0) >= MIN_TURN_COUNT
 
 
+def is_restarted_by_failover(violation):
+    """Return whether a node failed during the call's wait for another fault, and the call exceeds its limit by less than one more timeout."""
+    faults = re.findall(r"\] fault (\S+)", "\n".join(violation.get("evidence", [])))
+    match = re.match(r"a (call|refusal) takes ([\d.]+)s, more than (\d+)s", violation["message"])
+    if not match or float(match[2]) > int(match[3]) + TIMEOUT_SECONDS or not any(name.startswith("node-") for name in faults):
+        return False
+    return faults.count("partition-flap") > 1 if match[1] == "refusal" else any(name.startswith("mount-") for name in faults)
+
+
 flags = ["--profiles", "general"] if "--control" in sys.argv else ["--profiles", "methods,rwf-append", "--overlap"]
 with tempfile.TemporaryDirectory(prefix="roamfs-") as parent:
     directory = Path(parent, "sim")
@@ -41,5 +52,6 @@ with tempfile.TemporaryDirectory(prefix="roamfs-") as parent:
     print(f"{verdict['operations']} operations, by method {verdict['successful_by_method']}")
     for violation in verdict["violations"]:
         is_queued = violation["message"].startswith("a call takes") and is_behind_writers(list_operations(directory, violation["path"]))
-        print(f"FAIL {violation['rule']}{' behind other writers' * is_queued}: {violation['message']}: {violation.get('path')}", *violation.get("evidence", []), sep="\n    ")
+        cause = " behind other writers" if is_queued else " after a failover" * is_restarted_by_failover(violation)
+        print(f"FAIL {violation['rule']}{cause}: {violation['message']}: {violation.get('path')}", *violation.get("evidence", []), sep="\n    ")
 sys.exit(0 if verdict["valid"] else 1)
