@@ -8,7 +8,8 @@
 so a signal in each round trip does not prevent it.
 
 **Rejected.** Keeping every interrupted waiter's position for 250 ms would bring 424 back at over four timeouts a second. So the first interruption withdraws at once, and only a request that has been restarted keeps it.
+At first it did so for all 250 ms. The independent tester of these fixes (a model) then brought 424 back with eight jobs a second that each handled one signal. It is now 20 ms, and ends at a close.
 
-**Cost.** A restarted request that then gives up delays the next waiter by 250 ms. A signal handler that runs longer than that loses the position.
+**Cost.** A restarted request that then gives up delays the next waiter by 20 ms unless it closes its descriptor, so over 50 of those a second could still keep a lock idle. A signal handler that runs for over 250 ms loses the position.
 
-**Tests:** `TestRestartedWaiterKeepsItsPosition` (failed three of three runs before, on Linux 7.3); `clients/signalled_lock_waiter_starves`, `clients/signalled_waiters_never_get_free_lock`.
+**Tests:** `TestRestartedWaiterKeepsItsPosition` (failed three of three runs before, on Linux 7.3); `clients/signalled_lock_waiter_starves`, `clients/signalled_waiters_never_get_free_lock`, `clients/signalled_timeouts_block_free_lock`.

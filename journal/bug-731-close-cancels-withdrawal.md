@@ -4,6 +4,6 @@
 
 **Cause.** The withdrawal runs in the background, and `Close` cancelled it.
 
-**Fix.** `Close` waits for it. That costs a round trip, or up to 5 s in a cut.
+**Fix.** `Close` waits for it. It also ends the requests that still wait, which the first fix had missed, as the independent tester of the fixes showed. That costs a round trip, or up to 5 s in a cut.
 
-**Tests** (Linux 7.3): `TestCloseWithdrawsInterruptedWaiters`; `clients/closed_clients_block_free_lock`.
+**Tests** (Linux 7.3): `TestCloseWithdrawsInterruptedWaiters`, `TestWaiterLeavesTheQueueWithItsDescriptorOrVolume`; `clients/closed_clients_block_free_lock`, `clients/close_leaves_blocked_lock_waiter`.

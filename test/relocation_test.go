@@ -293,3 +293,21 @@ func TestMovedMountFollowsRemoteChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestDirectoryInUseMovesBelowARenamedAncestor(t *testing.T) {
+	first, second := startTwoMounts(t)
+	expectOutput(t, first.newShellCommand(0, nil, "mkdir -p show/sequence inbox/shot"), true, "")
+	shot, sequence := int(openTestFile(t, second.getPath("inbox/shot"), unix.O_PATH).Fd()), int(openTestFile(t, second.getPath("show/sequence"), unix.O_PATH).Fd())
+	expectOutput(t, first.newShellCommand(0, nil, "mv show renamed; mkdir -p show/sequence; mv inbox/shot renamed/sequence"), true, "")
+	harness.RequireNoError(t, unix.Fstatat(sequence, "shot", new(unix.Stat_t), 0))
+	requireOneInode(t, shot, second.getPath("renamed/sequence/shot"))
+}
+
+func TestOpenInodeOfADirectoryGetsItsNameBack(t *testing.T) {
+	first, second := startTwoMounts(t)
+	shot := openUnseenMovedDirectory(t, first, second)
+	waitForRename := startSlowRename(t, first, second, "old")
+	openTestFile(t, second.getPath("new/shot"), unix.O_PATH)
+	waitForRename()
+	requireOneInode(t, shot, second.getPath("new/shot"))
+}

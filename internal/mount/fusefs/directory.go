@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"math/rand/v2"
-	"slices"
 	"syscall"
 	"time"
 
@@ -34,8 +33,16 @@ type openDirectory struct {
 func (fs *fileSystem) openDirectory(request request) error {
 	handle, directory := fs.directories.addHandle(request.Unique, request.NodeId)
 	// The kernel keeps the locks of a directory in its inode, so those of two node IDs would not exclude each other.
-	for deadline := time.Now().Add(refreshTimeout); fs.isOpenAsOtherNode(request); {
+	for deadline := time.Now().Add(refreshTimeout); ; {
+		openNodeID := fs.findOtherOpenNode(request)
+		if openNodeID == 0 {
+			break
+		}
 		if fs.directories.removeHandle(handle); time.Now().After(deadline) {
+			if !fs.isInUse(request.NodeId) { // The kernel's repetition of the call then gets the open one.
+				fs.followCurrentName(openNodeID)
+				fs.cache.TransferName(request.NodeId, openNodeID)
+			}
 			return syscall.ESTALE
 		}
 		time.Sleep(rand.N(maxOpenRetryDelay))
@@ -49,14 +56,20 @@ func (fs *fileSystem) openDirectory(request request) error {
 	return nil
 }
 
-func (fs *fileSystem) isOpenAsOtherNode(request request) bool {
+// findOtherOpenNode returns another node ID under which the directory of request is open, or 0.
+func (fs *fileSystem) findOtherOpenNode(request request) uint64 {
 	nodeIDs := fs.cache.ListAliasedNodeIDs(request.id)
 	if len(nodeIDs) == 0 {
-		return false
+		return 0
 	}
 	isOpen := map[uint64]bool{}
 	fs.directories.addNodeIDs(isOpen)
-	return slices.ContainsFunc(nodeIDs, func(nodeID uint64) bool { return nodeID != request.NodeId && isOpen[nodeID] })
+	for _, nodeID := range nodeIDs {
+		if nodeID != request.NodeId && isOpen[nodeID] {
+			return nodeID
+		}
+	}
+	return 0
 }
 
 func (fs *fileSystem) releaseDirectory(request request) error {

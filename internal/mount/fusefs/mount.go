@@ -140,5 +140,6 @@ func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 		mount.cache.Disable()
 		stopServing()
 	}
-	return errors.Join(probeErr, unmountErr, group.Wait(), mount.device.Close(), mount.watchdog.Stop())
+	// The kernel has written stores back whose patches may still wait for the write lease.
+	return errors.Join(probeErr, unmountErr, group.Wait(), mount.device.Close(), mount.watchdog.Stop(), fs.mappings.WaitForAllStores())
 }

@@ -37,7 +37,9 @@ const mkdirCallNumber, rmdirCallNumber = 83, 84
 
 // relocation is the move of the dentry of the directory nodeID.
 type relocation struct {
-	nodeID     uint64
+	nodeID uint64
+	// parent is the fragment that it moves to.
+	parent     uint64
 	attributes volume.Attributes
 	startedAt  time.Time
 	// isDeferred states that the LOOKUP which has found the new parent has ended.
@@ -55,14 +57,25 @@ func (fs *fileSystem) relocateDirectory(request request, child *volume.Attribute
 	if nodeID == 0 {
 		return nil
 	}
-	parentPath, isKnown := fs.cache.GetKernelPath(request.NodeId)
-	if !isKnown {
-		return nil
-	}
-	name, moved := fs.addRelocation(nodeID, child)
 	parentNodeID := request.NodeId
+	name, moved := fs.addRelocation(nodeID, request.id, child)
 	call := fs.startOwnCall(func(mountPoint string) error {
-		return fs.runRelocation(mountPoint, parentPath, name, moved, func() { fs.cache.RecordRelocation(nodeID, parentNodeID) })
+		return fs.runRelocation(name, moved, func() error {
+			err := error(syscall.ENOENT)
+			if parentPath, isKnown := fs.cache.GetKernelPath(parentNodeID); isKnown {
+				err = lookUpBelow(mountPoint, filepath.Join(parentPath, name))
+			}
+			if err != nil && !errors.Is(err, syscall.ESTALE) { // Another mount may have renamed an ancestor.
+				var parentPath string
+				if parentPath, err = fs.readCurrentPath(moved.parent); err == nil {
+					err = lookUpBelow(mountPoint, filepath.Join(parentPath, name))
+				}
+			}
+			if err == nil {
+				fs.cache.RecordRelocation(nodeID, parentNodeID)
+			}
+			return err
+		})
 	})
 	isInUse := sync.OnceValue(func() bool { return fs.refresher.isOwnRequest(request) || fs.isInUse(nodeID) })
 	err := call.waitUnlessBlocked(refreshTimeout)
@@ -158,26 +171,46 @@ func (fs *fileSystem) waitForRelocation(request request, nodeID uint64) {
 }
 
 // addRelocation returns a new temporary name of the directory nodeID.
-func (fs *fileSystem) addRelocation(nodeID uint64, attributes *volume.Attributes) (name string, moved *relocation) {
-	name, moved = ".roamfs-"+rand.Text(), &relocation{nodeID: nodeID, attributes: *attributes, startedAt: time.Now(), done: make(chan struct{})}
+func (fs *fileSystem) addRelocation(nodeID, parent uint64, attributes *volume.Attributes) (name string, moved *relocation) {
+	name, moved = ".roamfs-"+rand.Text(), &relocation{nodeID: nodeID, parent: parent, attributes: *attributes, startedAt: time.Now(), done: make(chan struct{})}
 	fs.refresher.relocations.Store(name, moved)
 	return name, moved
 }
 
-// runRelocation takes the results of addRelocation. It looks up name in parentPath until the kernel has moved the dentry, and then calls recordMove.
-func (fs *fileSystem) runRelocation(mountPoint, parentPath, name string, moved *relocation, recordMove func()) error {
+// runRelocation takes the results of addRelocation. It repeats lookUp, which looks name up, until the kernel has moved the dentry.
+func (fs *fileSystem) runRelocation(name string, moved *relocation, lookUp func() error) error {
 	defer close(moved.done)
 	defer fs.refresher.relocations.Delete(name)
 	for deadline := time.Now().Add(relocationTimeout); ; time.Sleep(relocationRetryInterval) {
-		descriptor, err := openBelow(mountPoint, filepath.Join(parentPath, name))
-		if err == nil {
-			recordMove()
-			return unix.Close(descriptor)
-		}
+		err := lookUp()
 		if _, isAwaited := fs.refresher.relocations.Load(name); !isAwaited || !errors.Is(err, syscall.ESTALE) || time.Now().After(deadline) {
 			return err
 		}
 	}
+}
+
+func lookUpBelow(mountPoint, path string) error {
+	descriptor, err := openBelow(mountPoint, path)
+	if err != nil {
+		return err
+	}
+	return unix.Close(descriptor)
+}
+
+// readCurrentPath returns the path from the root that the fragment directory has at its ancestors' owners.
+func (fs *fileSystem) readCurrentPath(directory uint64) (string, error) {
+	var names []string
+	for directory != fragment.RootID {
+		attributes, err := fs.backend.GetPermissions(uninterruptible, directory)
+		if errors.Is(err, syscall.EHOSTUNREACH) {
+			return "", err
+		} else if err != nil || attributes.Link == nil || len(names) > unix.PathMax/2 {
+			return "", syscall.ENOENT
+		}
+		directory, names = attributes.Link.Directory, append(names, string(attributes.Link.Name))
+	}
+	slices.Reverse(names)
+	return filepath.Join(names...), nil
 }
 
 func (fs *fileSystem) followCurrentName(nodeID uint64) {
@@ -203,7 +236,7 @@ func (fs *fileSystem) serveRelocation(request request, name string) bool {
 		return false
 	}
 	value, isTemporary := fs.refresher.relocations.Load(name)
-	if !isTemporary {
+	if !isTemporary || value.(*relocation).parent != request.id { // An outdated path can lead to another directory.
 		return false
 	}
 	moved := value.(*relocation)
@@ -260,16 +293,11 @@ func (fs *fileSystem) followDirectory(nodeID uint64, directory volume.Attributes
 	link := directory.Link
 	return fs.runOwnCalls(fmt.Sprint(nodeID, " in ", link.Directory), timeout, func(mountPoint string) error {
 		defer fs.cache.RecordFollowed(nodeID, link)
-		names := []string{string(link.Name)}
-		for directory := link.Directory; directory != fragment.RootID; {
-			parent, err := fs.backend.GetPermissions(uninterruptible, directory)
-			if err != nil || parent.Link == nil || len(names) > unix.PathMax/2 {
-				return errors.Join(err, syscall.ENOENT)
-			}
-			directory, names = parent.Link.Directory, append(names, string(parent.Link.Name))
+		parentPath, err := fs.readCurrentPath(link.Directory)
+		if err != nil {
+			return err
 		}
-		slices.Reverse(names)
-		descriptor, err := openBelow(mountPoint, filepath.Join(names...))
+		descriptor, err := openBelow(mountPoint, filepath.Join(parentPath, string(link.Name)))
 		if err != nil {
 			return err
 		}
@@ -281,8 +309,11 @@ func (fs *fileSystem) followDirectory(nodeID uint64, directory volume.Attributes
 		if err != nil || !fs.cache.IsSuperseded(nodeID, link.Directory) {
 			return err
 		}
-		name, moved := fs.addRelocation(nodeID, &directory)
-		return fs.runRelocation(mountPoint, filepath.Join(names[:len(names)-1]...), name, moved, func() { fs.cache.RecordSuperseded(nodeID, link.Directory) })
+		name, moved := fs.addRelocation(nodeID, link.Directory, &directory)
+		if err = fs.runRelocation(name, moved, func() error { return lookUpBelow(mountPoint, filepath.Join(parentPath, name)) }); err == nil {
+			fs.cache.RecordSuperseded(nodeID, link.Directory)
+		}
+		return err
 	})
 }
 

@@ -140,6 +140,17 @@ func (cache *Cache) RecordSuperseded(nodeID, parent uint64) {
 	cache.dentries.deleteNode(nodeID)
 }
 
+// TransferName makes the next lookup of the directory nodeID resolve to supersededID, if that has a temporary name beside it.
+func (cache *Cache) TransferName(nodeID, supersededID uint64) {
+	stripe := cache.getStripe(nodeID)
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	named, superseded := stripe.nodes[nodeID], stripe.nodes[supersededID]
+	if named != nil && superseded != nil && named.parentNodeID != 0 && superseded.parentNodeID == 0 && superseded.supersededIn == cache.GetFragmentID(named.parentNodeID) {
+		superseded.parentNodeID, named.parentNodeID, named.supersededIn = named.parentNodeID, 0, 0
+	}
+}
+
 // RecordFollowed records an attempt to move the directory nodeID to the name link.
 func (cache *Cache) RecordFollowed(nodeID uint64, link *pb.ParentLink) {
 	cache.updateNode(nodeID, func(node *node) {

@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 
@@ -15,7 +16,9 @@ import (
 // error, each write that has succeeded is saved, or a Sync or close of its handle has reported its loss.
 // Reads, writes and Create fail with session.ErrClosed from its start.
 func (volume *Volume) Close(ctx context.Context) error {
-	volume.isClosing.Store(true)
+	if !volume.isClosing.Swap(true) {
+		close(volume.closing)
+	}
 	defer context.AfterFunc(ctx, volume.stopBackground)()
 	err := volume.releaseAll(releaseWriter)
 	if volume.cleanupSlots.Acquire(volume.background, math.MaxInt64) == nil {
@@ -100,10 +103,10 @@ func (handle *Handle) reportFailure() error {
 	return err
 }
 
-// forgetLossesAfterClose follows a Sync that has reported the writes which refused closes of file had left.
+// forgetLossesAfterClose follows a Sync that has reported the writes or stores which refused closes of file had left.
 func (volume *Volume) forgetLossesAfterClose(file uint64) {
-	for key := range volume.unreportedLosses.Range {
-		if handle := key.(*Handle); handle.state.id == file && handle.hasRefusedClose.Load() {
+	for key, loss := range volume.unreportedLosses.Range {
+		if handle := key.(*Handle); handle.state.id == file && (handle.hasRefusedClose.Load() || errors.Is(loss.(error), errStoresDiscarded)) {
 			volume.unreportedLosses.Delete(handle)
 		}
 	}

@@ -64,6 +64,7 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 	if !wait {
 		return handle.tryLock(ctx, lock)
 	}
+	defer handle.volume.beginCleanup()()
 	waiter := handle.resumeWaiter(lock)
 	err := handle.waitForLock(ctx, lock, &waiter)
 	waiter.finishCall(err)
@@ -220,6 +221,7 @@ func (volume *Volume) releaseLocks(file *inodeState, isSelected func(lockOwner, 
 	if table == nil {
 		return nil
 	}
+	table.withdrawWaiters(isSelected)
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	for owner, holder := range table.holders {

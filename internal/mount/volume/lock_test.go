@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -215,4 +216,38 @@ func TestCloseWithdrawsInterruptedWaiters(t *testing.T) {
 	}
 	requireErrno(t, errors.Join(far.Close(ctx), holder.SetLock(ctx, newUnlock(lockOwner{id: 1}), false)), 0)
 	requireErrno(t, holder.attemptLock(newByteLock(3, 0, exclusive), true, false), 0) // It is refused while an earlier waiter has its turn.
+}
+
+func TestWaiterLeavesTheQueueWithItsDescriptorOrVolume(t *testing.T) {
+	const exclusive = pb.LockType_LOCK_TYPE_EXCLUSIVE
+	_, near, far := startTwoSites(t)
+	ctx, holder := t.Context(), near.createFile(fragment.RootID, "lock", nil)
+	requireErrno(t, holder.SetLock(ctx, newByteLock(1, 0, exclusive), false), 0)
+	blocked, released, result := far.openFile(holder.GetFile(), syscall.O_RDWR), near.openFile(holder.GetFile(), syscall.O_RDWR), make(chan error)
+	go func() { result <- blocked.SetLock(ctx, newByteLock(2, 0, exclusive), true) }()
+	for range 2 {
+		waitContext, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+		requireErrno(t, released.SetLock(waitContext, newByteLock(3, 0, exclusive), true), syscall.EINTR)
+		cancel()
+	}
+	requireErrno(t, released.Release(ctx), 0)
+	for _, waiter := range holder.state.getLockTable().interruptedWaiters.Range {
+		if waiter := waiter.(*lockWaiter); waiter.isRestarted {
+			t.Error("the waiter of a closed descriptor has kept its position")
+		}
+	}
+	requireErrno(t, far.Close(ctx), 0)
+	if err := <-result; !errors.Is(err, session.ErrClosed) {
+		t.Errorf("the blocked request returned %v, expected ErrClosed", err)
+	}
+	time.Sleep(100 * time.Millisecond) // Release withdraws in the background.
+	requireErrno(t, errors.Join(holder.SetLock(ctx, newUnlock(lockOwner{id: 1}), false), holder.attemptLock(newByteLock(4, 0, exclusive), true, false)), 0)
+}
+
+func TestCloseReportsDiscardedStores(t *testing.T) {
+	_, near, _ := startTwoSites(t)
+	handle := near.createFile(fragment.RootID, "mapped", nil)
+	handle.ReportLostStores(syscall.ENOSPC)
+	requireErrno(t, near.Close(t.Context()), syscall.ENOSPC)
+	requireErrno(t, handle.reportFailure(), syscall.ENOSPC)
 }

@@ -15,6 +15,9 @@ import (
 // blocking request after each signal that its process handles.
 const lockRestartTimeout = 250 * time.Millisecond
 
+// lockPositionTimeout is how long of that time the request stays in the queue, where it delays the others.
+const lockPositionTimeout = 20 * time.Millisecond
+
 // lockRequestKey identifies a blocking request.
 type lockRequestKey struct {
 	handle     *Handle
@@ -29,8 +32,9 @@ type lockWaiter struct {
 	awaited     *pb.Lock
 	startedAt   clock.Instant
 	isRestarted bool
-	// reply is nil unless a message is outstanding, which cancel ends.
+	// reply is nil unless a message is outstanding, which cancel ends. done is closed at its end.
 	reply  chan error
+	done   <-chan struct{}
 	cancel context.CancelFunc
 }
 
@@ -52,7 +56,7 @@ func (waiter *lockWaiter) startMessage(lockType pb.LockType) {
 	inspect := &pb.Inspect{Fragments: []uint64{waiter.key.handle.state.id}, AwaitedLock: awaited, WaitedNs: int64(clock.Now().Sub(waiter.startedAt))}
 	ctx, cancel := context.WithCancel(volume.background)
 	reply := make(chan error, 1)
-	waiter.reply, waiter.cancel = reply, cancel
+	waiter.reply, waiter.done, waiter.cancel = reply, ctx.Done(), cancel
 	finishCleanup := func() {}
 	if lockType == pb.LockType_LOCK_TYPE_UNLOCK {
 		finishCleanup = volume.beginCleanup()
@@ -77,6 +81,8 @@ func (waiter *lockWaiter) waitForTurn(ctx context.Context) error {
 	case err := <-waiter.reply:
 		waiter.reply = nil
 		return err
+	case <-waiter.key.handle.volume.closing:
+		return session.ErrClosed
 	case <-ctx.Done():
 		return session.NewInterruptError(ctx)
 	}
@@ -90,28 +96,52 @@ func (waiter *lockWaiter) withdrawPosition() {
 	waiter.startMessage(pb.LockType_LOCK_TYPE_UNLOCK)
 }
 
-// finishCall ends a call that has the result err. Most interrupted requests are never restarted, so only one that
-// has been keeps its position for lockRestartTimeout.
+// finishCall ends a call that has the result err.
 func (waiter *lockWaiter) finishCall(err error) {
 	switch {
 	case errors.Is(err, syscall.EINTR):
-		if !waiter.isRestarted {
+		waiter.suspend()
+	case waiter.cancel != nil && (err != nil || waiter.reply != nil):
+		if waiter.withdrawPosition(); errors.Is(err, session.ErrClosed) { // Close waits only for the call.
+			<-waiter.done
+		}
+	}
+}
+
+// suspend keeps the waiter for a restart. Most interrupted requests get none, and their positions would keep a free lock
+// from the others. So only one that has been restarted before stays in the queue, for lockPositionTimeout.
+func (waiter *lockWaiter) suspend() {
+	waiters := &waiter.key.handle.state.getLockTable().interruptedWaiters
+	if !waiter.isRestarted {
+		waiter.suspendOutsideQueue()
+		return
+	}
+	finishCleanup := waiter.key.handle.volume.beginCleanup()
+	waiters.Store(waiter.key, waiter)
+	time.AfterFunc(lockPositionTimeout, func() {
+		defer finishCleanup()
+		if waiters.CompareAndDelete(waiter.key, waiter) {
+			<-waiter.suspendOutsideQueue()
+		}
+	})
+}
+
+// suspendOutsideQueue returns a channel that is closed when the withdrawal has ended.
+func (waiter *lockWaiter) suspendOutsideQueue() <-chan struct{} {
+	waiters, withdrawn := &waiter.key.handle.state.getLockTable().interruptedWaiters, *waiter
+	withdrawn.isRestarted = false
+	withdrawn.withdrawPosition()
+	waiters.Store(withdrawn.key, &withdrawn)
+	time.AfterFunc(lockRestartTimeout, func() { waiters.CompareAndDelete(withdrawn.key, &withdrawn) })
+	return withdrawn.done
+}
+
+// withdrawWaiters removes the selected interrupted waiters from the queue at once, because their descriptor is closed.
+func (table *lockTable) withdrawWaiters(isSelected func(lockOwner, *Handle) bool) {
+	for _, value := range table.interruptedWaiters.Range {
+		waiter := value.(*lockWaiter)
+		if waiter.isRestarted && isSelected(waiter.key.owner, waiter.key.handle) && table.interruptedWaiters.CompareAndDelete(waiter.key, waiter) {
 			waiter.withdrawPosition()
 		}
-		waiters := &waiter.key.handle.state.getLockTable().interruptedWaiters
-		waiters.Store(waiter.key, waiter)
-		finishCleanup := func() {}
-		if waiter.isRestarted {
-			finishCleanup = waiter.key.handle.volume.beginCleanup()
-		}
-		time.AfterFunc(lockRestartTimeout, func() {
-			defer finishCleanup()
-			if waiters.CompareAndDelete(waiter.key, waiter) && waiter.isRestarted {
-				waiter.withdrawPosition()
-				_ = waiter.waitForTurn(context.Background()) // The result of a withdrawal is always EAGAIN.
-			}
-		})
-	case waiter.cancel != nil && (err != nil || waiter.reply != nil):
-		waiter.withdrawPosition()
 	}
 }

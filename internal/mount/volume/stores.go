@@ -12,7 +12,10 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-var errLeaseChanged = errors.New("the write lease has changed since the read")
+var (
+	errLeaseChanged    = errors.New("the write lease has changed since the read")
+	errStoresDiscarded = errors.New("discarded stores into a shared mapping")
+)
 
 // ApplyPatches writes the stores of a memory mapping, and leaves all other bytes and the size as they are.
 // If it fails, it has written nothing. A later loss of the stores is reported as by ReportLostStores.
@@ -80,7 +83,9 @@ func (handle *Handle) readPatchedRanges(ctx context.Context, patches []filebuffe
 // ReportLostStores fails, for good, the writes, syncs and closes of each handle of the file that is open for
 // reading and writing. The kernel does not tell through which of them a page was mapped.
 func (handle *Handle) ReportLostStores(cause error) {
-	handle.volume.logger.Error("discarded stores into a shared mapping", "path", handle.volume.session.FormatPath(handle.state.id), "error", cause)
+	path := handle.volume.session.FormatPath(handle.state.id)
+	handle.volume.logger.Error("discarded stores into a shared mapping", "path", path, "error", cause)
+	handle.volume.unreportedLosses.Store(handle, fmt.Errorf("%w of %q: %w", errStoresDiscarded, path, cause))
 	handle.volume.recordStoreLoss(handle.state, cause, handle.state.handleCount.Load())
 }
 

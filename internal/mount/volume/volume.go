@@ -81,8 +81,10 @@ type Volume struct {
 
 	// isClosing is set at the start of Close. Nothing enters a buffer afterwards.
 	isClosing atomic.Bool
+	// closing is closed at that time.
+	closing chan struct{}
 	// cleanupSlots counts what may still have to give something up at an owner, so that Close waits for it: the calls
-	// of Create, which can get a write lease, and the lock waiters that have ended.
+	// of Create, which can get a write lease, and the lock waiters.
 	cleanupSlots *semaphore.Weighted
 	// mutationSlots counts the calls of sendMutation in progress. Close sets refusesMutations once they have ended.
 	mutationSlots    *semaphore.Weighted
@@ -123,6 +125,7 @@ func New(config Config) *Volume {
 		config.Invalidator = nullInvalidator{}
 	}
 	volume := &Volume{config: config, logger: config.Connection.GetLogger()}
+	volume.closing = make(chan struct{})
 	volume.cleanupSlots, volume.mutationSlots = semaphore.NewWeighted(math.MaxInt64), semaphore.NewWeighted(math.MaxInt64)
 	volume.contendedFiles, _ = lru.New[uint64, struct{}](maxContendedFileCount) // It fails only for a size below 1.
 	volume.background, volume.stopBackground = context.WithCancel(context.Background())

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 )
 
@@ -78,6 +80,15 @@ func (tracker *Tracker) WaitForStores(id uint64) error {
 		return file.waitForQueue()
 	}
 	return nil
+}
+
+// WaitForAllStores is WaitForStores for each file.
+func (tracker *Tracker) WaitForAllStores() error {
+	var group errgroup.Group
+	for _, file := range tracker.files.Range {
+		group.Go(file.(*mappedFile).waitForQueue)
+	}
+	return group.Wait()
 }
 
 func (file *mappedFile) waitForQueue() error {
