@@ -32,6 +32,8 @@ type mount struct {
 	announcedLeaders []uint32
 	// isStreaming is sent with each AcquireWrite.
 	isStreaming bool
+	// isMapping states that its write leases are for page faults.
+	isMapping bool
 
 	isCrashed, isPaused, isIsolated bool
 	pausedEvents                    []func()

@@ -5,6 +5,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 func TestPullBringsTheReplacedFileRightBehindTheReply(t *testing.T) {
@@ -39,4 +41,14 @@ func TestPullBringsTheReplacedFileRightBehindTheReply(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWriteLeaseForAPageFaultPullsNothing(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		far := fixture.far
+		far.isMapping = true
+		far.runTask(func() { far.writeFile(fixture.files[1], false, func(*buffer) *pb.Reply { return nil }) })
+		fixture.runFor(2 * time.Second)
+		fixture.requireOwner(1, "after a page fault")
+	})
 }

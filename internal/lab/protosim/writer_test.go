@@ -75,7 +75,8 @@ func (mount *mount) acquireWriteLease(id uint64, truncate bool) (result view, fa
 	defer func() { held.isAcquiring = false }()
 	for {
 		held.isAcquiring, held.deferredProbeCount = true, 0
-		acquire := makeUpdate(&pb.Operation{Fragment: id, Kind: &pb.Operation_AcquireWrite{AcquireWrite: &pb.AcquireWrite{Truncate: truncate, IsStreaming: mount.isStreaming}}})
+		request := &pb.AcquireWrite{Truncate: truncate, IsStreaming: mount.isStreaming, IsForPages: mount.isMapping}
+		acquire := makeUpdate(&pb.Operation{Fragment: id, Kind: &pb.Operation_AcquireWrite{AcquireWrite: request}})
 		if reply := mount.sendMutation(&mutationRecord{mutation: acquire}); reply.Code != pb.Code_CODE_OK {
 			return view{}, reply
 		}

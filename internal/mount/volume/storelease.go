@@ -90,7 +90,7 @@ func (volume *Volume) AcquireWriteLease(ctx context.Context, file uint64) error 
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
 	if writer.Fence == 0 {
-		err := writer.acquireFileLease(ctx, state.storerCaller.Load(), new(pb.AcquireWrite), state.getLockLossCount())
+		err := writer.acquireFileLease(ctx, state.storerCaller.Load(), &pb.AcquireWrite{IsForPages: true}, state.getLockLossCount())
 		if err != nil && !errors.Is(err, errLockLost) {
 			return err
 		}

@@ -26,6 +26,8 @@ const (
 // commit. Removals, attributes and subdirectories count nothing: they need no file data.
 func countWriteRoundTrips(mutation *pb.Mutation) int {
 	switch create, update := mutation.GetCreate(), mutation.GetUpdate(); {
+	case update.GetAcquireWrite().GetIsForPages():
+		return 0
 	case create.GetAcquireWrite(), update.GetAcquireWrite() != nil:
 		return 2
 	case create != nil && create.Mode&syscall.S_IFMT != syscall.S_IFDIR, mutation.GetLink() != nil, update.GetWriteThrough() != nil,
@@ -52,7 +54,8 @@ func getUsageDirectory(inode *pb.Inode) uint64 {
 func (placer *placer) followWrite(id uint64, mutation *pb.Mutation, result *state.Result) {
 	// The end of a write lease can come seconds after its last write.
 	commit := mutation.GetUpdate().GetCommitWrite()
-	if result.Code != pb.Code_CODE_OK || !changesLeasedState(mutation) || commit != nil && commit.Change == nil {
+	if result.Code != pb.Code_CODE_OK || !changesLeasedState(mutation) || commit != nil && commit.Change == nil ||
+		mutation.GetUpdate().GetAcquireWrite().GetIsForPages() {
 		return
 	}
 	directory, peer, now := id, placer.peers.getPeer(mutation.Site), placer.env.Now()

@@ -2155,7 +2155,9 @@ type AcquireWrite struct {
 	// is_streaming states that the write which needs the lease closely followed the previous one.
 	IsStreaming bool `protobuf:"varint,50,opt,name=is_streaming,json=isStreaming,proto3" json:"is_streaming,omitempty"`
 	// is_optional fails the operation with EBUSY if the file is contended. The mount then sends a WriteThrough.
-	IsOptional    bool `protobuf:"varint,110,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
+	IsOptional bool `protobuf:"varint,110,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
+	// is_for_pages states that a page fault needs the lease. That may only read, so it counts nothing towards a move.
+	IsForPages    bool `protobuf:"varint,160,opt,name=is_for_pages,json=isForPages,proto3" json:"is_for_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2221,6 +2223,13 @@ func (x *AcquireWrite) GetIsStreaming() bool {
 func (x *AcquireWrite) GetIsOptional() bool {
 	if x != nil {
 		return x.IsOptional
+	}
+	return false
+}
+
+func (x *AcquireWrite) GetIsForPages() bool {
+	if x != nil {
+		return x.IsForPages
 	}
 	return false
 }
@@ -3342,14 +3351,16 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\x12\x14\n" +
-	"\x05flags\x18\x04 \x01(\rR\x05flags\"\xbf\x01\n" +
+	"\x05flags\x18\x04 \x01(\rR\x05flags\"\xe2\x01\n" +
 	"\fAcquireWrite\x12\x1a\n" +
 	"\btruncate\x18\x01 \x01(\bR\btruncate\x12!\n" +
 	"\frequire_lock\x18\x02 \x01(\bR\vrequireLock\x12,\n" +
 	"\acleared\x18\x03 \x01(\v2\x12.roamfs.PrivilegesR\acleared\x12!\n" +
 	"\fis_streaming\x182 \x01(\bR\visStreaming\x12\x1f\n" +
 	"\vis_optional\x18n \x01(\bR\n" +
-	"isOptional\"\xd2\x01\n" +
+	"isOptional\x12!\n" +
+	"\fis_for_pages\x18\xa0\x01 \x01(\bR\n" +
+	"isForPages\"\xd2\x01\n" +
 	"\fWriteThrough\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
 	"\x06offset\x18\x02 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x1a\n" +

@@ -735,6 +735,7 @@ func (m *AcquireWrite) CloneVT() *AcquireWrite {
 	r.Cleared = m.Cleared.CloneVT()
 	r.IsStreaming = m.IsStreaming
 	r.IsOptional = m.IsOptional
+	r.IsForPages = m.IsForPages
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3106,6 +3107,18 @@ func (m *AcquireWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsForPages {
+		i--
+		if m.IsForPages {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsOptional {
 		i--
 		if m.IsOptional {
@@ -4881,6 +4894,9 @@ func (m *AcquireWrite) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsOptional {
+		n += 3
+	}
+	if m.IsForPages {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9643,6 +9659,26 @@ func (m *AcquireWrite) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOptional = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForPages", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForPages = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15919,6 +15955,26 @@ func (m *AcquireWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOptional = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForPages", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForPages = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
