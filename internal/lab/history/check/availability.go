@@ -95,8 +95,10 @@ func (c *checker) canReportLoss(operation *history.Operation, leaseNs int64) boo
 
 // canLackSpace reports whether operation stores data or saves it, and failed with ENOSPC for a full disk since its descriptor was opened.
 func (c *checker) canLackSpace(operation *history.Operation) bool {
-	isStoring := operation.Kind.IsSave() || slices.Contains(
-		[]history.Kind{history.KindWrite, history.KindAppend, history.KindReplace, history.KindCreate, history.KindSetAttribute, history.KindTruncate}, operation.Kind)
+	isStoring := operation.Kind.IsSave() || slices.Contains([]history.Kind{
+		history.KindWrite, history.KindAppend, history.KindReplace, history.KindCreate, history.KindSetAttribute, history.KindTruncate, history.KindExtend,
+		history.KindSeal, history.KindUnseal, history.KindSnapshot, history.KindCopy,
+	}, operation.Kind)
 	return operation.Errno == syscall.ENOSPC && isStoring && slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
 		return fault.Kind == history.FaultDiskFull && isDuringFault(fault, c.getOpenTime(operation), operation.ReturnNs)
 	})
