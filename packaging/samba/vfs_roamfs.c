@@ -227,6 +227,22 @@ static void end_requirement(int descriptor)
 	errno = error;
 }
 
+/* get_required_inode returns the inode that name must have, or 0 for any. For a symbolic link, smbd has that of the target. */
+static unsigned long get_required_inode(files_struct *directory, const struct smb_filename *name)
+{
+	int descriptor = fsp_get_pathref_fd(directory);
+	struct stat link, target;
+
+	if (!VALID_STAT(name->st)) {
+		return 0;
+	}
+	if (fstatat(descriptor, name->base_name, &link, AT_SYMLINK_NOFOLLOW) == 0 && S_ISLNK(link.st_mode) &&
+	    fstatat(descriptor, name->base_name, &target, 0) == 0 && target.st_ino == name->st.st_ex_ino) {
+		return link.st_ino;
+	}
+	return name->st.st_ex_ino;
+}
+
 /*
  * require_child has the rename or removal of name fail unless it still names the file that smbd has open.
  * It returns a descriptor for end_requirement, or -1.
@@ -242,7 +258,7 @@ static int require_child(files_struct *directory, const struct smb_filename *nam
 		unbecome_root();
 	}
 	errno = error;
-	if (descriptor >= 0 && ioctl(descriptor, ROAMFS_REQUIRE_CHILD, VALID_STAT(name->st) ? (unsigned long)name->st.st_ex_ino : 0UL) != 0) {
+	if (descriptor >= 0 && ioctl(descriptor, ROAMFS_REQUIRE_CHILD, get_required_inode(directory, name)) != 0) {
 		end_requirement(descriptor);
 		return -1;
 	}

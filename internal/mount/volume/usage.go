@@ -16,6 +16,8 @@ const (
 	// A period is five minutes.
 	reportsPerPeriod = 600
 	periodMask       = 0xff
+	// maxUnresolvedReportCount is for how many reports a write waits for the path of its directory.
+	maxUnresolvedReportCount = 20
 )
 
 // usageCounter counts opens and directory changes between two heartbeats, for automatic placement.
@@ -26,6 +28,8 @@ type usageCounter struct {
 	recentFiles []atomic.Uint64
 	reportCount atomic.Uint64
 	workTrees   workTrees
+	// unresolvedWrites maps a written directory whose path was not cached to the reportCount of its write.
+	unresolvedWrites sync.Map
 }
 
 type usageStripe struct {
@@ -145,18 +149,36 @@ func (volume *Volume) listPath(directory uint64) (path []usageKey) {
 	return path
 }
 
+// addWorkTrees records a write in directory, whose listPath is path. If that is incomplete, a later report repeats it.
+func (volume *Volume) addWorkTrees(directory uint64, path []usageKey) {
+	sourceSite := volume.getSourceSite(volume.session.GetRetained(directory))
+	for _, top := range path[:min(len(path), workTreeHeight)] {
+		volume.usage.workTrees.addTree(top.directory, sourceSite)
+	}
+	inode, _ := volume.session.GetRetained(directory)
+	isTopLevel := directory == fragment.RootID || inode != nil && (len(inode.Links) == 0 || inode.Links[0].Directory == fragment.RootID)
+	if len(path) >= workTreeHeight || isTopLevel {
+		volume.usage.unresolvedWrites.Delete(directory)
+	}
+}
+
 // reportUsage moves the counts into the next heartbeats. Each count also goes to the directory's
 // ancestors, where it defends the site's share.
 func (volume *Volume) reportUsage() {
-	volume.usage.reportCount.Add(1)
+	reportCount := volume.usage.reportCount.Add(1)
+	for directory, writtenAt := range volume.usage.unresolvedWrites.Range {
+		if reportCount-writtenAt.(uint64) > maxUnresolvedReportCount {
+			volume.usage.unresolvedWrites.Delete(directory)
+		} else {
+			volume.addWorkTrees(directory.(uint64), volume.listPath(directory.(uint64)))
+		}
+	}
 	trees, report := &volume.usage.workTrees, map[usageKey]usageCounts{}
 	for key, counts := range volume.usage.takeCounts() {
 		path := volume.listPath(key.directory)
 		if counts.writes > 0 {
-			sourceSite := volume.getSourceSite(volume.session.GetRetained(key.directory))
-			for _, top := range path[:min(len(path), workTreeHeight)] {
-				trees.addTree(top.directory, sourceSite)
-			}
+			volume.usage.unresolvedWrites.Store(key.directory, reportCount)
+			volume.addWorkTrees(key.directory, path)
 		}
 		if counts.repeatedReads > 0 && !trees.containsPath(path, key.ownerSite) {
 			counts.passiveUses, counts.repeatedReads = counts.passiveUses+counts.repeatedReads, 0
