@@ -80,7 +80,7 @@ func (l *link) selectEgress() *egress {
 func (l *link) pollEgresses(tickNumber int) {
 	l.egresses.runTick(l.newEgress)
 	selected := l.selectEgress()
-	if l.remainingUsedTicks = max(l.remainingUsedTicks-1, 0); l.wasUsed.Swap(false) || l.forwardedCallCount.Load() > 0 {
+	if l.remainingUsedTicks = max(l.remainingUsedTicks-1, 0); l.wasUsed.Swap(false) || len(l.forwardedCalls) > 0 {
 		l.remainingUsedTicks = usedTicks
 	}
 	for _, e := range l.egresses.members {

@@ -35,12 +35,12 @@ type link struct {
 	rate                    atomic.Int64
 	sentBytes, sentMessages [classCount]atomic.Int64
 	// wasUsed is set by each message that is not deferred, and cleared by each tick.
-	wasUsed            atomic.Bool
-	forwardedCallCount atomic.Int32
+	wasUsed atomic.Bool
 
 	mutex              sync.Mutex
 	egresses           candidateSet[*egress]
 	remainingUsedTicks int
+	forwardedCalls     map[*forwardedCall]bool
 	// ingresses is empty unless this node acts as egress, which it does while remainingActiveTicks > 0.
 	ingresses            candidateSet[*ingress]
 	remainingActiveTicks int
@@ -79,7 +79,7 @@ func (i *ingress) isHealthy() bool {
 }
 
 func newLink(g *Gateway, site uint32) *link {
-	l := &link{gateway: g, site: site, sessions: map[uint64]*session{}, refusalOrigin: g.getTime()}
+	l := &link{gateway: g, site: site, sessions: map[uint64]*session{}, forwardedCalls: map[*forwardedCall]bool{}, refusalOrigin: g.getTime()}
 	l.contactTime, l.ownContactTime = noContactTime, noContactTime
 	l.rate.Store(initialRate)
 	return l
@@ -129,6 +129,7 @@ func (l *link) runTick(tickCount, tickNumber int) {
 		contacts = l.gateway.describeContacts()
 	}
 	l.recordRelayUse()
+	l.interruptForwardedCalls()
 	flappingErr := l.recordOutage()
 	for _, s := range sessions {
 		if s.runTick(contacts); flappingErr != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 )
@@ -144,8 +145,9 @@ func waitBeforeRetry(ctx context.Context, cause error) error {
 
 func (g *Gateway) forwardCall(ctx context.Context, l *link, egress nodeAddress, c *call) ([]byte, error) {
 	l.wasUsed.Store(true)
-	l.forwardedCallCount.Add(1)
-	defer l.forwardedCallCount.Add(-1)
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer l.addForwardedCall(&forwardedCall{egress.node, cancel})()
 	head := c.head
 	class, stopWatching := c.priority.watchClass(func(class pb.Class) {
 		sendSignal(g.getLANPeer(egress, transport.LaneControl), newPromotionSignal(c.head.id, class))
@@ -153,13 +155,48 @@ func (g *Gateway) forwardCall(ctx context.Context, l *link, egress nodeAddress, 
 	defer stopWatching()
 	head.class = class
 	frame := head.wrapPayload(transport.NewPayload(c.request))
-	response, err := g.getLANPeer(egress, getLANLane(head, len(c.request))).Call(ctx, transport.ServiceGateway, frame.Parts...)
+	response, err := g.getLANPeer(egress, getLANLane(head, len(c.request))).Call(callContext, transport.ServiceGateway, frame.Parts...)
+	if err != nil && callContext.Err() != nil {
+		err = fmt.Errorf("node %d is no longer the egress to site %d", egress.node, l.site) // It must not pass for the caller's cancellation.
+	}
 	if err == nil {
 		if head, response, err = parseEnvelope(response); err == nil {
 			return decodeResult(head.outcome, response)
 		}
 	}
 	return nil, waitBeforeRetry(ctx, err)
+}
+
+// forwardedCall is a call that waits for the answer of egressNode.
+type forwardedCall struct {
+	egressNode uint32
+	cancel     context.CancelFunc
+}
+
+func (l *link) addForwardedCall(added *forwardedCall) (remove func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.forwardedCalls[added] = true
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		delete(l.forwardedCalls, added)
+	}
+}
+
+// interruptForwardedCalls ends, in a cut, the calls to a former egress. One that has stopped would delay their refusal by the timeout of its connection.
+func (l *link) interruptForwardedCalls() {
+	if l.getSilence() < fragment.CutTimeout {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	egressNode := l.selectEgress().node
+	for forwarded := range l.forwardedCalls {
+		if forwarded.egressNode != egressNode {
+			forwarded.cancel()
+		}
+	}
 }
 
 // serveForwardedCall is the other end of forwardCall.

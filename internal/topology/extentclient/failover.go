@@ -3,6 +3,7 @@ package extentclient
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -25,6 +26,8 @@ const (
 	stallCheckInterval = 250 * time.Millisecond
 	// stallTimeout is the wait after which a read of stored bytes asks the next node whatever its class and the load.
 	stallTimeout = 3 * time.Second
+	// reconnectDelay is the time in which a client restores the connections that its own pause or a reset has ended.
+	reconnectDelay = time.Second
 )
 
 // failoverCall is a request that any one voter can answer.
@@ -37,6 +40,8 @@ type failoverCall struct {
 	mayCrossWAN bool
 	// isFinal reports whether one node's error is also the answer of the others.
 	isFinal func(error) bool
+	// startTime is that of the first attempt of a read for which an application waits, or zero.
+	startTime time.Time
 }
 
 func (call failoverCall) getPingTimeout() time.Duration {
@@ -74,6 +79,9 @@ func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentReque
 		call.lane = extentrpc.LaneBackground
 	} else if extentrpc.GetBlocks(read).GetCount() >= minStripedBlockCount {
 		call.lane = extentrpc.LaneFirstStripe + transport.Lane((read.Extent.Sequence+uint64(read.FirstBlock/extentrpc.MaxReadBlockCount))%stripeCount)
+	}
+	if call.lane != extentrpc.LaneBackground {
+		call.startTime = time.Now()
 	}
 	err = extentrpc.RetryUntilRefusal(ctx, func() (err error) {
 		received, err = client.callAnyVoter(ctx, call)
@@ -113,6 +121,9 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (exte
 	tickCount, startTime := 0, time.Now()
 	var latestWait time.Duration
 	for startedCount, shouldStart := 0, true; len(failures) < len(nodes); {
+		if err := client.checkOverdueRead(call, nodes); err != nil {
+			return extentrpc.Response{}, err
+		}
 		if shouldStart && startedCount < len(nodes) {
 			request := call.getRequest(len(failures) < startedCount)
 			go func(node uint32) {
@@ -154,6 +165,23 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (exte
 		client.config.Shards.RequestRefresh()
 	}
 	return extentrpc.Response{}, err
+}
+
+// checkOverdueRead refuses an old call once the connections to all nodes have failed. It counts the time
+// in which they still answered, because the call may have spent that waiting for a cut.
+func (client *Client) checkOverdueRead(call failoverCall, nodes []uint32) error {
+	if call.startTime.IsZero() || time.Since(call.startTime) < fragment.CutTimeout {
+		return nil
+	}
+	isRefused := time.Since(call.startTime) >= fragment.RefusalTimeout
+	for _, node := range nodes {
+		client.probeNode(node)
+		isRefused = isRefused && client.health.getFailureDuration(node) >= reconnectDelay
+	}
+	if !isRefused {
+		return nil
+	}
+	return &extentrpc.CodedError{Kind: extentrpc.ErrUnreachable, Text: fmt.Sprintf("%v: none of the nodes %v answers", extentrpc.ErrUnreachable, nodes)}
 }
 
 // isStalled reports whether call, which has waited for nodes[0], should also ask nodes[1]. A node whose disk stalls

@@ -110,6 +110,16 @@ func (table *healthTable) isSuspect(peer uint32, pingTimeout time.Duration) bool
 	return !health.silentSince.IsZero() || time.Duration(health.silentTickCount)*SuspicionTick >= pingTimeout
 }
 
+// getFailureDuration returns for how long the calls to peer have kept failing, or 0.
+func (table *healthTable) getFailureDuration(peer uint32) time.Duration {
+	health := table.lockPeer(peer)
+	defer table.mutex.Unlock()
+	if health.silentSince.IsZero() {
+		return 0
+	}
+	return health.lastFailure.Sub(health.silentSince)
+}
+
 // startProbe runs ping on a new goroutine, unless there is a recent round trip or ping.
 func (table *healthTable) startProbe(peer uint32, ping func()) {
 	health := table.lockPeer(peer)
