@@ -270,6 +270,7 @@ func (file *memoryFile) Write(ctx context.Context, data []byte, offset uint64) e
 	if offset > fragment.MaxFileSize {
 		return syscall.EFBIG
 	}
+	file.runOvertakingAppend()
 	volume.RunWriteHook(ctx)
 	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
 	file.backend.mutex.Lock()
@@ -282,6 +283,7 @@ func (file *memoryFile) Append(ctx context.Context, data []byte) (uint64, error)
 	if data[0] == rejectedByte {
 		return 0, syscall.ENOSPC
 	}
+	file.runOvertakingAppend()
 	volume.RunWriteHook(ctx)
 	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
 	file.backend.mutex.Lock()

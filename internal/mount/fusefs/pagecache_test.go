@@ -221,10 +221,15 @@ func (daemon *Daemon) AppendAtNextWrite(data []byte, _ *bool) error {
 	return nil
 }
 
-func (file *memoryFile) WriteAtEnd(ctx context.Context, data []byte, size uint64) error {
+// runOvertakingAppend precedes each kind of write: once the lease has expired, the kernel's size is the marker, and no write uses WriteAtEnd.
+func (file *memoryFile) runOvertakingAppend() {
 	if other := file.backend.overtakingAppend.Swap(nil); other != nil {
 		file.backend.changeRemotely(file.id, false, func() { file.writeLocked(*other, len(file.data), len(file.data)+len(*other)) })
 	}
+}
+
+func (file *memoryFile) WriteAtEnd(ctx context.Context, data []byte, size uint64) error {
+	file.runOvertakingAppend()
 	if attributes, _ := file.backend.GetCachedAttributes(file.id); attributes.Size != size {
 		return volume.ErrSizeChanged
 	}
