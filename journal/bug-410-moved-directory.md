@@ -35,6 +35,8 @@ at once. The old dentry never moved.
 | On the host | 47 wrong parents and 56 errors in 422 rounds | None in 528. An earlier run of nearly the same code had 3 errors in 247. |
 | In a container | 336 locks granted twice and 1 wrong parent in 392 | None in 258 |
 
+Three later runs had one `ESTALE` in 2,464 rounds. The script permits 3%.
+
 **What failed.** A placeholder for the second attempt of an untraceable call gave `ESTALE` in 30% of the rounds: a rename checks a moved directory's permissions, and the mount cannot tell that
 it is a rename. The mount's own walk also got placeholders, and took them for success. Counting any `ESTALE` of the last 30 s as a repetition by thread 0 gave a second node ID in most rounds.
 Removing second node IDs altogether was rejected on paper: in a cut, one stalled rename would make unrelated cached directories unusable.

@@ -295,12 +295,17 @@ func TestMovedMountFollowsRemoteChanges(t *testing.T) {
 }
 
 func TestDirectoryInUseMovesBelowARenamedAncestor(t *testing.T) {
-	first, second := startTwoMounts(t)
-	expectOutput(t, first.newShellCommand(0, nil, "mkdir -p show/sequence inbox/shot"), true, "")
-	shot, sequence := int(openTestFile(t, second.getPath("inbox/shot"), unix.O_PATH).Fd()), int(openTestFile(t, second.getPath("show/sequence"), unix.O_PATH).Fd())
-	expectOutput(t, first.newShellCommand(0, nil, "mv show renamed; mkdir -p show/sequence; mv inbox/shot renamed/sequence"), true, "")
-	harness.RequireNoError(t, unix.Fstatat(sequence, "shot", new(unix.Stat_t), 0))
-	requireOneInode(t, shot, second.getPath("renamed/sequence/shot"))
+	for name, reuse := range map[string]string{"missing old path": "", "reused old path": "mkdir -p show/sequence;"} {
+		t.Run(name, func(t *testing.T) {
+			first, second := startTwoMounts(t)
+			expectOutput(t, first.newShellCommand(0, nil, "mkdir -p show/sequence inbox/shot"), true, "")
+			shot, sequence := int(openTestFile(t, second.getPath("inbox/shot"), unix.O_PATH).Fd()), int(openTestFile(t, second.getPath("show/sequence"), unix.O_PATH).Fd())
+			expectOutput(t, first.newShellCommand(0, nil, "mv show renamed; "+reuse+" mv inbox/shot renamed/sequence"), true, "")
+			harness.RequireNoError(t, unix.Fstatat(sequence, "shot", new(unix.Stat_t), 0))
+			openTestFile(t, second.getPath("renamed/sequence/shot"), os.O_RDONLY) // A second inode could not give its name back.
+			requireOneInode(t, shot, second.getPath("renamed/sequence/shot"))
+		})
+	}
 }
 
 func TestOpenInodeOfADirectoryGetsItsNameBack(t *testing.T) {

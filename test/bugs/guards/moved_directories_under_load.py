@@ -2,7 +2,7 @@
 """Directories in use are moved by another mount while this one keeps changing their parents (bug 410).
 
 After each move, a process in the directory makes one call on the new name, and checks ".." and flock(2). There is no fault.
-A call may be refused with ESTALE, but must not answer wrongly. The second run has a mount that cannot see the processes.
+No call may answer wrongly, and at most 3% of the rounds may give ESTALE. The second run has a mount that cannot see the processes.
 With --control, the same mount moves the directories.
 """
 import collections
@@ -16,6 +16,7 @@ import time
 from guards_common import *
 
 PARENT_COUNT, USER_COUNT, DURATION_SECONDS = 3, 3, 20
+MIN_CORRECT_SHARE = 0.97
 
 
 def change_parents(mount, index, deadline):
@@ -75,13 +76,18 @@ def count_outcomes(mount, other_mount):
     return dict(outcomes)
 
 
+def report_outcomes(description, outcomes):
+    is_ok = set(outcomes) - {"ESTALE"} == {"correct"} and outcomes["correct"] >= MIN_CORRECT_SHARE * sum(outcomes.values())
+    report_result(is_ok, description, outcomes, f"no wrong answer, and {MIN_CORRECT_SHARE:.0%} correct ones")
+
+
 def test_moves(simulation):
     other_mount = simulation.get_mount_point("vancouver-1")
     outcomes = count_outcomes(simulation.get_mount_point("vancouver-2") + "/host", other_mount + "/host")
-    report_result(set(outcomes) - {"ESTALE"} == {"correct"}, "outcomes", outcomes, "no wrong answer")
+    report_outcomes("outcomes", outcomes)
     with simulation.start_contained_mount("vancouver") as root:
         outcomes = count_outcomes(root + "/container", other_mount + "/container")
-    report_result(set(outcomes) - {"ESTALE"} == {"correct"}, "outcomes in a container", outcomes, "no wrong answer")
+    report_outcomes("outcomes in a container", outcomes)
 
 
 run_test(test_moves, "--sites", "1", "--mounts-per-site", "2")
