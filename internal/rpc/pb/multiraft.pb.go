@@ -1373,6 +1373,8 @@ type RaftVerdict struct {
 	IsDiskEmptied bool `protobuf:"varint,9,opt,name=is_disk_emptied,json=isDiskEmptied,proto3" json:"is_disk_emptied,omitempty"`
 	// lacks_served_state means that the disk is outdated by a state that the receiver has served from.
 	LacksServedState bool `protobuf:"varint,10,opt,name=lacks_served_state,json=lacksServedState,proto3" json:"lacks_served_state,omitempty"`
+	// has_missed_restore means that the sender's disk is a copy that has served, and has not agreed with the receiver since.
+	HasMissedRestore bool `protobuf:"varint,11,opt,name=has_missed_restore,json=hasMissedRestore,proto3" json:"has_missed_restore,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1473,6 +1475,13 @@ func (x *RaftVerdict) GetIsDiskEmptied() bool {
 func (x *RaftVerdict) GetLacksServedState() bool {
 	if x != nil {
 		return x.LacksServedState
+	}
+	return false
+}
+
+func (x *RaftVerdict) GetHasMissedRestore() bool {
+	if x != nil {
+		return x.HasMissedRestore
 	}
 	return false
 }
@@ -1750,7 +1759,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x11heartbeat_replies\x18\v \x03(\v2\x1a.roamfs.RaftHeartbeatReplyR\x10heartbeatReplies\x12J\n" +
 	"\x12membership_queries\x18\f \x03(\v2\x1b.roamfs.RaftMembershipQueryR\x11membershipQueries\x12K\n" +
 	"\x12membership_notices\x18\r \x03(\v2\x1c.roamfs.RaftMembershipNoticeR\x11membershipNotices\x12,\n" +
-	"\x06health\x18\x0e \x01(\v2\x14.roamfs.HealthReportR\x06health\"\xe9\x02\n" +
+	"\x06health\x18\x0e \x01(\v2\x14.roamfs.HealthReportR\x06health\"\x97\x03\n" +
 	"\vRaftVerdict\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1f\n" +
 	"\vis_outdated\x18\x02 \x01(\bR\n" +
@@ -1765,7 +1774,8 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x0fis_disk_suspect\x18\b \x01(\bR\risDiskSuspect\x12&\n" +
 	"\x0fis_disk_emptied\x18\t \x01(\bR\risDiskEmptied\x12,\n" +
 	"\x12lacks_served_state\x18\n" +
-	" \x01(\bR\x10lacksServedState\"\xaf\x01\n" +
+	" \x01(\bR\x10lacksServedState\x12,\n" +
+	"\x12has_missed_restore\x18\v \x01(\bR\x10hasMissedRestore\"\xaf\x01\n" +
 	"\x13RaftSnapshotRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12.\n" +

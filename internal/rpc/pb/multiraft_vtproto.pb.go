@@ -440,6 +440,7 @@ func (m *RaftVerdict) CloneVT() *RaftVerdict {
 	r.IsDiskSuspect = m.IsDiskSuspect
 	r.IsDiskEmptied = m.IsDiskEmptied
 	r.LacksServedState = m.LacksServedState
+	r.HasMissedRestore = m.HasMissedRestore
 	if rhs := m.VoterGroups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1679,6 +1680,16 @@ func (m *RaftVerdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasMissedRestore {
+		i--
+		if m.HasMissedRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.LacksServedState {
 		i--
 		if m.LacksServedState {
@@ -2421,6 +2432,9 @@ func (m *RaftVerdict) SizeVT() (n int) {
 		n += 2
 	}
 	if m.LacksServedState {
+		n += 2
+	}
+	if m.HasMissedRestore {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5564,6 +5578,26 @@ func (m *RaftVerdict) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksServedState = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMissedRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMissedRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8953,6 +8987,26 @@ func (m *RaftVerdict) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksServedState = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMissedRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMissedRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

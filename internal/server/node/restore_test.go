@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -197,8 +198,9 @@ func TestMountRefusesARestoredSiteUntilItsCurrentDisksReturn(t *testing.T) {
 // Node 4 is added after the backup, and keeps its disk while the restored nodes are rebuilt in turn.
 func TestAddedNodeThatMissedARestoreKeepsItsMapToItself(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
-	files := newTestMount(c, 1).saveFiles(t, 3)
+	var restoredConfig *cluster.Config
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 2, ConfigureNode: func(_ uint32, config *node.Config) { config.Cluster = cmp.Or(restoredConfig, config.Cluster) }})
+	files, backupConfig := newTestMount(c, 1).saveFiles(t, 3), c.GetConfig(1)
 	restartSite(t, c, copyToBackup)
 	c.WaitUntilHealthy()
 	added := c.DeclareNode(1, true)
@@ -207,7 +209,9 @@ func TestAddedNodeThatMissedARestoreKeepsItsMapToItself(t *testing.T) {
 	c.WaitUntil("node 4 has a replica", func() bool { return getNodeStatus(t, c, 4).ReplicaCount > 0 })
 	c.WaitUntilHealthy()
 	c.StopNode(4)
+	restoredConfig = backupConfig // With a file that lists node 4, the restored nodes would have it rebuilt at once.
 	restartSite(t, c, restoreBackup)
+	restoredConfig = nil
 	requireNoError(t, c.Admin.AcceptDisks(t.Context(), 1))
 	c.StartNode(4)
 	queryNode := func(number uint32) *pb.AdminResponse {
@@ -223,7 +227,7 @@ func TestAddedNodeThatMissedARestoreKeepsItsMapToItself(t *testing.T) {
 		if nodes := queryNode(number).Map.Nodes; len(nodes) != 3 {
 			t.Fatalf("the map of the rebuilt node %d has the nodes %v, expected the three of the backup", number, nodes)
 		}
-		if number < 3 && queryNode(4).Nodes[0].IsVerified {
+		if number < 3 && c.GetNode(4).IsVerified() {
 			t.Fatalf("the rebuilt node %d has confirmed the disk of node 4", number)
 		}
 	}

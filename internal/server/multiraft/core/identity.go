@@ -148,7 +148,7 @@ func (node *Node) checkVerdicts() {
 func (node *Node) obeysObjection(remote *peer) bool {
 	own := &node.identity
 	// The peer remembers a history that this disk has served in place of.
-	hasMissedRestore := remote.hasMissedRestore && !own.disk.IsSuspect || own.hasServed && remote.record.Incarnation == emptyIncarnation
+	hasMissedRestore := node.hasServedWithout(remote) || own.hasServed && remote.record.Incarnation == emptyIncarnation
 	// A witness file that lacks a state which this node has served from was reverted with the disk.
 	isCurrent := own.disk.IsCurrent && (!remote.lacksServedState || remote.record.Incarnation == emptyIncarnation)
 	return remote.objectingIncarnation != 0 && !isCurrent && !hasMissedRestore

@@ -50,7 +50,14 @@ func (node *Node) hasRecentVerdict(remote *peer) bool {
 
 // isLeading reports whether remote serves now, without this node. Its own belief is no proof: it may have been paused during a restore.
 func (node *Node) isLeading(remote *peer) bool {
-	return node.hasRecentVerdict(remote) && remote.verdict.IsServing && len(remote.verdict.LedGroups) > 0
+	return node.hasRecentVerdict(remote) && remote.verdict.IsServing && len(remote.verdict.LedGroups) > 0 &&
+		(!remote.hasConflict || !node.hasServedWithout(remote))
+}
+
+// hasServedWithout reports whether this disk is a copy that has served, and has not agreed with remote since. If the two
+// conflict, the history of remote was abandoned by that restore.
+func (node *Node) hasServedWithout(remote *peer) bool {
+	return remote.hasMissedRestore && !node.identity.disk.IsSuspect
 }
 
 // AgreesWith reports whether this node and the run runID of node number belong to one history.
@@ -137,6 +144,7 @@ func (node *Node) sendVerdict(remote *peer, request *pb.RaftEnvelope, isAccepted
 	verdict := &pb.RaftVerdict{
 		RunId: request.RunId, RequestTime: request.RequestTime, IsOutdated: !isAccepted, Incarnation: remote.record.Incarnation,
 		IsServing: node.isServing(), IsDiskSuspect: node.identity.disk.IsSuspect || remote.hasMissedRestore, IsDiskEmptied: node.identity.disk.IsEmptied,
+		HasMissedRestore: node.hasServedWithout(remote),
 	}
 	history := DiskHistory{request.Incarnation, request.Generation, request.Runs}
 	verdict.LacksServedState = !isAccepted && remote.servedRecord.Generation != 0 && !history.ContainsPosition(remote.servedRecord)
@@ -193,11 +201,12 @@ func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAcce
 	// An outdated peer may have forgotten positions, but those that it remembers are real. If this disk has
 	// recorded its replacement, or has served with a disk that the peer has left since, they are superseded.
 	isSuperseded := envelope.Incarnation < remote.record.Incarnation || own.hasServed && remote.agreedRunID != 0
-	if verdict.IsOutdated && !isSuperseded {
+	isAbandoned := verdict.HasMissedRestore && !isAccepted
+	if (verdict.IsOutdated || isAbandoned) && !isSuperseded {
 		if remote.objectingIncarnation == 0 && own.incarnation != emptyIncarnation {
 			node.config.Logger.Warn("a peer has seen a state that this node's disk lacks", "peer", remote.node, "generation", own.generation)
 		}
-		remote.lacksServedState = verdict.LacksServedState || remote.lacksServedState && remote.objectingIncarnation != 0
+		remote.lacksServedState = verdict.LacksServedState || isAbandoned || remote.lacksServedState && remote.objectingIncarnation != 0
 		remote.objectingIncarnation = max(envelope.Incarnation, founderIncarnation)
 	} else if envelope.Incarnation > remote.objectingIncarnation {
 		remote.objectingIncarnation = 0

@@ -265,6 +265,30 @@ func TestNodesThatMissedARestoreDoNotConfirmEachOtherBesideAServingSite(t *testi
 	})
 }
 
+func TestNodesThatMissedARestoreYieldToItsLeaderlessSite(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 4, 1)
+		site.restoreSite(func() {
+			site.crashNodes(4)
+			site.startNodes(4) // It records its peers, and they record it.
+			site.loop.RunFor(3 * time.Second)
+		}, 1, 2)
+		site.startNodes(1, 2)
+		site.loop.RunFor(5 * time.Second)
+		site.swapDisk(1, site.GetMachine(1).Disk, core.DiskAssessment{}) // It crashes, and is no longer suspect.
+		site.loop.RunFor(3 * time.Second)
+		site.startNodes(4, 3)
+		for range 5000 {
+			if site.loop.RunFor(time.Millisecond); site.GetMachine(3).Process.Raft.GetStatus().IsVerified {
+				t.Fatal("the abandoned disk of node 3 is confirmed")
+			}
+		}
+		site.startNodes(1)
+		site.waitForConvergence()
+		site.requireFounderIncarnation(1, 2)
+	})
+}
+
 func TestLateCopyJoinsCopiesThatAlreadyServe(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 5, 3) // Group 0 is on 1 2 3, group 1 on 2 3 4, and group 2 on 3 4 5.
