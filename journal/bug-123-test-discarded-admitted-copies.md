@@ -8,3 +8,5 @@ in that moment, before they had served. The test then deleted the copies. A swee
 The order is needed. If copies served before they were recorded, a cut in between would let the originals pass as current.
 
 **Fix.** The test ends the cut after it has stopped the nodes. `TestCopiesThatStopDuringTheirAdmissionServeAgain` covers the moment that it lost: the copies must serve. docs/backup.md says which disks are then current.
+
+That the originals are rejected in this moment is listed with [bug 128](bug-128-disks-rejected-after-copies.md).
