@@ -19,9 +19,10 @@ A deadline without the condition of the majority would refuse slow calls in one 
 |---|---|---|---|---|
 | All nodes killed | Their silence started a new timeout. | A read that is 3 s old pings all nodes. From 4 s on, it is refused if the calls to each have failed for 1 s. | 5.4 s | 4.0 s |
 | All nodes paused | The same | The same | 6.8 s | 4.2 to 4.6 s |
-| The egress paused | The next node forwarded the read to it, and waited for that connection's timeout. | In a cut, a gateway interrupts the calls that it has forwarded to a former egress. | Up to 6.4 s, above 5 s in 4 of 6 | Up to 4.8 s in 9 |
+| The egress paused | The next node forwarded the read to it, and waited for that connection's timeout. | In a cut, a gateway ends the calls that it has forwarded to a former egress. | Up to 6.4 s, above 5 s in 4 of 6 | Up to 4.8 s in 9 |
 
-An unanswered ping alone refuses nothing, since that also happens in an overload.
+With three sites, a one-way cut and the pause at 2.95 s, the last case still took 5.2 s: the interrupted attempt and its retry each searched 0.7 s for another copy. The gateway now refuses such a call at once,
+and the slowest of 27 reads took 4.5 s. An unanswered ping alone refuses nothing, since that also happens in an overload.
 
 **Cost.** Pings to three nodes instead of one during a slow read.
 

@@ -157,6 +157,9 @@ func (g *Gateway) forwardCall(ctx context.Context, l *link, egress nodeAddress, 
 	frame := head.wrapPayload(transport.NewPayload(c.request))
 	response, err := g.getLANPeer(egress, getLANLane(head, len(c.request))).Call(callContext, transport.ServiceGateway, frame.Parts...)
 	if err != nil && callContext.Err() != nil {
+		if refusal := l.checkReachability(); refusal != nil && c.head.via == 0 && ctx.Err() == nil {
+			return nil, refusal // A retry would repeat the caller's search for another copy.
+		}
 		err = fmt.Errorf("node %d is no longer the egress to site %d", egress.node, l.site) // It must not pass for the caller's cancellation.
 	}
 	if err == nil {
