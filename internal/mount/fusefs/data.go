@@ -82,6 +82,7 @@ func (fs *fileSystem) writeFile(request request, continuation *volume.Continuati
 	}
 	defer finishPart()
 	write := fs.cache.BeginWrite(request.id, request.Pid, input.Offset, len(data), input.Flags&syscall.O_APPEND != 0)
+	write.IsRaiseDelayed = volume.MayContinueWrite(ctx) || input.Flags&syscall.O_DSYNC != 0
 	offset, err := fs.storeWrite(volume.WithWriteHook(ctx, write), request, input, data, write)
 	if err != nil {
 		data = nil

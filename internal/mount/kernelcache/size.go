@@ -125,7 +125,8 @@ func (size *sizeState) recordExcess(value uint64, delay time.Duration) {
 // recordWrite records the reply to a write that arrived at receivedAt and has end at the kernel, which isWrong if
 // the bytes went elsewhere. It reports whether the kernel's size may stay below a right end: an asynchronous
 // write raises it only if it was an extension when it was submitted, which may have been before a decrease.
-func (size *sizeState) recordWrite(end uint64, receivedAt instant, isWrong bool) (mayStayBelow bool) {
+// isRaiseDelayed is Write.IsRaiseDelayed.
+func (size *sizeState) recordWrite(end uint64, receivedAt instant, isWrong, isRaiseDelayed bool) (mayStayBelow bool) {
 	mayStayBelow = !isWrong && !size.isMarked && end > size.lowerBound && size.decreasedAt != 0 && receivedAt < size.decreasedAt.addDuration(ReplyMargin)
 	size.setAnnounced(max(size.announced, end))
 	size.addReadableSize(end)
@@ -134,7 +135,7 @@ func (size *sizeState) recordWrite(end uint64, receivedAt instant, isWrong bool)
 		size.recordExcess(end, ReplyMargin)
 		return false
 	}
-	if size.ownEnd = max(size.ownEnd, end); !mayStayBelow {
+	if size.ownEnd = max(size.ownEnd, end); !mayStayBelow && !isRaiseDelayed {
 		size.lowerBound = max(size.lowerBound, end)
 	}
 	return mayStayBelow

@@ -18,6 +18,8 @@ type Write struct {
 	// MayBeAtEnd states that the offset is a size that the kernel has had.
 	IsAtMarker, MayBeAtEnd       bool
 	isPrepared, isWrittenThrough bool
+	// IsRaiseDelayed states that another part or a commit may precede the end of the call, at which the kernel raises its size. It is set before Finish.
+	IsRaiseDelayed bool
 	// hasLock states that the kernel holds the inode's lock until it has applied the result.
 	hasLock bool
 
@@ -193,7 +195,7 @@ func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) (mu
 			pages.version.isBuffered, pages.restoration.delay, pages.size.ownChangeCount = true, 0, cache.invalidationCount.Add(1)
 			// An asynchronous write holds the lock only if it was an extension when it was submitted.
 			hasLock := write.hasLock || !pages.size.mayHaveReached(kernelEnd)
-			if mustRaise = pages.size.recordWrite(kernelEnd, write.receivedAt, isMisplaced) && pages.userCount > 0; hasLock {
+			if mustRaise = pages.size.recordWrite(kernelEnd, write.receivedAt, isMisplaced, write.IsRaiseDelayed) && pages.userCount > 0; hasLock {
 				pages.size.readable.removeSizesBelow(kernelEnd)
 			}
 			loweringCount = pages.size.loweringCount

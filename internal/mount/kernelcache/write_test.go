@@ -168,3 +168,18 @@ func TestShortReadIsRefusedIfTheRootIsUnreachable(t *testing.T) {
 		t.Errorf("lowering the size returned %v, expected EHOSTUNREACH as the errno", err)
 	}
 }
+
+func TestSizeIsRaisedBeforeAStatWhileTheKernelDelaysThat(t *testing.T) {
+	for _, isDelayed := range []bool{false, true} {
+		file := openLeasedFile(100)
+		write := file.cache.BeginWrite(file.id, 0, 100, 10, true)
+		write.IsRaiseDelayed = isDelayed
+		write.Finish(100, 10)
+		file.size.Store(110)
+		file.cache.updateNode(file.id, func(node *node) {
+			if actual := node.mustRaiseSize(new(file.buildAttributes()), SizeFromReply); actual != isDelayed {
+				t.Errorf("with IsRaiseDelayed %t, mustRaiseSize is %t, expected the same", isDelayed, actual)
+			}
+		})
+	}
+}

@@ -142,3 +142,6 @@ func (writer *fileWriter) getPartialWriteLocked() partialWrite {
 	}
 	return writer.partial
 }
+
+// MayContinueWrite reports whether ctx is from WithSplitWrite.
+func MayContinueWrite(ctx context.Context) bool { return ctx.Value(splitWriteKey{}) != nil }
