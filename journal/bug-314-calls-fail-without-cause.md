@@ -8,7 +8,7 @@
 | A page fault is refused after a heal | It counted as a repetition of the refused one. | Fixed: not once the file has a lease. | `TestRepeatedPageFaultIsRefusedWithoutARequestUntilTheFileHasALease` |
 | `io_submit` gives `EAGAIN` | Flags of writes to other files counted. | Fixed: only this file's count. | The second case of `plain_write_fails_without_fault.py` |
 | `sendfile` is refused after a pause | Its READ holds the page that a lookup is going to zero. | The READ must still fail. It gives `EINTR`, which most programs repeat, instead of an errno that names a cut. A page fault still gets `SIGBUS`. | `TestPageThatALookupWillDiscardIsNotFilledForStores` |
-| A store gets `SIGBUS` while other mounts change the file's size | A regression of 321, found by the fixer with mapped stores in the workload `mixed`. The lookup that restores the size for `O_APPEND` waited for a READ, which waited for the write lease and so for a recall. That left the lookup behind, and the READ had to fail. | Fixed once the file has had a page: that lookup then needs the write lease. Until this mount's next write, an append's position can therefore be the marker (310). The race remains for the first page, and for another thread's `SEEK_END` or `open`. | `TestSizeOfAFileWithStoresIsRestoredOnlyUnderTheWriteLease` |
+| A store gets `SIGBUS` while other mounts change the file's size | A regression of 321, found by the fixer with mapped stores in the workload `mixed`. The lookup that restores the size for `O_APPEND` waited for a READ, which waited for the write lease and so for a recall. That left the lookup behind, and the READ had to fail. | Fixed once the file has had a page: that lookup then needs the write lease. Until this mount's next write, an append's position can therefore be the marker (310). For other lookups, see [336](bug-336-sigbus-beside-appends.md). | `TestSizeOfAFileWithStoresIsRestoredOnlyUnderTheWriteLease` |
 | An asynchronous read gives `EINTR` beside a mapping | Its destination may be a page that was just written back (302). | Tried and failed. io_uring repeats a read after `EAGAIN`, but on 7.3.0-fc-v793 only once, and from a worker thread with no earlier request, so the repetition failed too. AIO repeats nothing. | |
 | A truncation gives `EINTR` beside a mapping | A page became dirty after its probe (303). | Not fixed. The kernel sends no write-back until the reply, the recall needs one, and only `truncate` of a path is repeated after `ESTALE`. | |
 | A new descriptor gets `EIO` long after a loss of stores | Inferred from the logs of `mixed`: the kernel writes back through a handle that has failed for good, and that counts as a new loss. | Not tried. It ends when the old descriptors are closed and unmapped. | |

@@ -24,19 +24,31 @@ const (
 	SizeToKernel
 )
 
-var errChangeDelayed = errors.New("the attributes were withheld, and must be fetched again")
+var (
+	errChangeDelayed   = errors.New("the attributes were withheld, and must be fetched again")
+	errLacksWriteLease = errors.New("the size of a file with stores must be lowered under its write lease")
+)
+
+// maxAcquisitionCount limits the write leases that one reply asks for. It then lowers the size without one, at the risk of a failed READ.
+const maxAcquisitionCount = 8
 
 // FetchAttributes calls fetch, perhaps repeatedly, and prepares the kernel's pages and file size for its
 // last result, which requester waits for. It returns the Grant of that result.
 func (cache *Cache) FetchAttributes(ctx context.Context, fetch func() (volume.Attributes, error), use SizeUse, requester Requester) (Grant, error) {
-	for wait := cache.beginLeaseWait(0); ; {
+	for wait, acquisitionCount := cache.beginLeaseWait(0), 0; ; {
 		grant := cache.BeginGrant()
+		grant.mayAcquire = acquisitionCount < maxAcquisitionCount
 		attributes, err := fetch()
 		if err != nil || attributes.IsSealed || attributes.ID == 0 {
 			return grant, err
 		}
 		switch err = grant.admitAttributes(ctx, &attributes, use, requester, wait.start); {
 		case errors.Is(err, errChangeDelayed):
+			continue
+		case errors.Is(err, errLacksWriteLease):
+			if acquisitionCount++; cache.backend.AcquireWriteLease(ctx, attributes.ID) != nil { // The next fetch reports a cut.
+				acquisitionCount = maxAcquisitionCount
+			}
 			continue
 		case errors.Is(err, errNotCovered):
 			if wait.file = attributes.ID; use == SizeToKernel {
@@ -92,11 +104,11 @@ func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayB
 func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attributes, use SizeUse, requester Requester, receivedAt instant) error {
 	cache, file := grant.cache, attributes.ID
 	delay := cache.GetChangeDelay(attributes)
-	var hasUsers, isCovered, mayIgnore, mayLower, isContended bool
+	var hasUsers, isCovered, mayIgnore, mayLower, isContended, areLookupsLeased bool
 	var pages *pageState
 	if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
 		cache.updateNode(file, func(node *node) {
-			pages, hasUsers = &node.pages, node.pages.userCount > 0
+			pages, hasUsers, areLookupsLeased = &node.pages, node.pages.userCount > 0, node.pages.size.areLookupsLeased
 			isCovered = hasUsers && cache.extendCover(file, pages, getLeaseExpiry(attributes), grant.invalidationCount)
 			if use == SizeToKernel && pages.revocationCount == 1 && pages.waitingCount == 1 && pages.hasGrace() {
 				isCovered = true // The recall waits for the READ that needs this lookup.
@@ -114,6 +126,14 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 		time.Sleep(delay)
 		return errChangeDelayed
 	case mustWithhold && !mayIgnore:
+		return errNotCovered
+	}
+	// A recall would leave the lookups of lowerSize behind a READ that lacks the write lease, which must then fail.
+	lacksWriteLease := mayLower && (use == SizeFromReply || use == SizeFromKernel) && cache.lacksLeaseForStores(file)
+	if lacksWriteLease && !mayIgnore && grant.mayAcquire {
+		return errLacksWriteLease
+	}
+	if use == SizeToKernel && areLookupsLeased && cache.lacksLeaseForStores(file) {
 		return errNotCovered
 	}
 	if grant.isAdmitted = true; isCovered && use != SizeToKernel {
@@ -134,7 +154,7 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 			grant.ignoreReply(file)
 		}
 		return grant.addSizeReader(ctx, attributes, requester.Thread, receivedAt)
-	case mustWithhold, mayLower && mayIgnore && (isContended || use == SizeUnused):
+	case mustWithhold, mayLower && mayIgnore && (isContended || lacksWriteLease || use == SizeUnused):
 		grant.ignoreReply(file)
 	case mayLower && use == SizeUnused:
 		grant.mustKeepSize = true

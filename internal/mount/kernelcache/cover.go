@@ -134,6 +134,7 @@ func (cache *Cache) revokeFile(file uint64) {
 	defer pages.changeMutex.Unlock()
 	cache.invalidateAttributes(file)
 	cache.finishLookups(file)
+	cache.stopFills(file)
 	cache.drainFills(file)
 	cache.dropPages(file)
 	cache.markSize(file)

@@ -106,6 +106,9 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 	length, attributes, err := read()
 	isShort := uint64(length) < current.end-current.start
 	// The kernel pads a short reply with zeros. If it ignores the reply's size, they are data up to its own.
+	if err == nil && isShort && !cache.checkWriteLease(file, current) { // It can have ended during the read, and the lookups need it.
+		err = errNotCovered
+	}
 	if err == nil && isShort {
 		err = cache.lowerSize(ctx, &attributes, receivedAt, uncover)
 	}

@@ -26,7 +26,9 @@ type Grant struct {
 	isAdmitted, isIgnored bool
 	// mustKeepSize states that KeepSize must change the reply.
 	mustKeepSize bool
-	sizeReader   *sizeReader
+	// mayAcquire states that admitAttributes may ask for the write lease.
+	mayAcquire bool
+	sizeReader *sizeReader
 }
 
 // BeginGrant returns a Grant. A copy that has given no timeout is an independent Grant.

@@ -100,10 +100,13 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 	}
 	const lookupCount = 2
 	var isWriting bool
+	isLeased := !cache.lacksLeaseForStores(file)
 	cache.updateNode(file, func(node *node) {
-		areFillsDelayed := node.pages.areFillsHeld() || node.pages.lacksWriteLease() && node.pages.wakeFills(0)
+		areFillsDelayed := node.pages.areFillsHeld() || node.pages.lacksWriteLease() && node.pages.wakeFills(0) ||
+			!isLeased && !node.pages.isFinishingLookups && slices.ContainsFunc(node.pages.fills, func(current *fill) bool { return !current.isWriteLeaseDenied })
 		if isWriting = len(node.pages.preparedWrites) > 0 || node.pages.size.misplacedAt != 0 || areFillsDelayed; !isWriting {
 			node.pages.size.pendingLookupCount += lookupCount
+			node.pages.size.areLookupsLeased = isLeased
 			node.openCount += lookupCount // The counts must outlive a concurrent close.
 		}
 	})

@@ -57,6 +57,8 @@ type pageState struct {
 	// recalledExpiry is the expiry that they have revoked. With isFinishingLookups, it still covers READ requests.
 	recalledExpiry     clock.Instant
 	isFinishingLookups bool
+	// stopFills is not nil while WriteBackPages waits for a revocation. That calls it once no lookup needs a READ, and before a new one can.
+	stopFills func()
 	// isResizeBlocked states that a recall has waited ReplyMargin for a truncation, which then waits for a READ.
 	isResizeBlocked bool
 	// waitingCount counts those that still wait for READ requests, and have sent no notification.

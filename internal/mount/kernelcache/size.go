@@ -69,6 +69,8 @@ type sizeState struct {
 	lookups []*sizeLookup
 	// pendingLookupCount also counts those that were not answered yet.
 	pendingLookupCount int
+	// areLookupsLeased states that the latest of them began without lacksLeaseForStores. They are then ignored with it.
+	areLookupsLeased bool
 	// misplacedAt is 0 unless misplacedThread may still raise the size, after an append at another offset than the kernel's, or a reply with the marker.
 	misplacedAt     instant
 	misplacedThread uint32

@@ -105,7 +105,16 @@ func (cache *Cache) WriteBackPages(file uint64, stopFills func()) {
 		}
 	})
 	cache.serveWaitingReaders(file)
+	cache.updateNode(file, func(node *node) { node.pages.stopFills = stopFills })
 	cache.recallFile(file)
+	cache.updateNode(file, func(node *node) { node.pages.stopFills = nil })
 	stopFills()
 	cache.DropPages(file)
+}
+
+func (cache *Cache) stopFills(file uint64) {
+	var stop func()
+	if cache.updateNode(file, func(node *node) { stop = node.pages.stopFills }); stop != nil {
+		stop()
+	}
 }

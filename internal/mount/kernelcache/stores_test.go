@@ -55,3 +55,25 @@ func TestSizeOfAFileWithStoresIsRestoredOnlyUnderTheWriteLease(t *testing.T) {
 		}
 	}
 }
+
+func (file *restoredFile) AcquireWriteLease(context.Context, uint64) error {
+	file.hasWriteLease = true
+	return nil
+}
+
+func TestStatWithANewModeLowersTheSizeOfAFileWithStoresUnderTheWriteLease(t *testing.T) {
+	file := &restoredFile{openLeasedFile(100), false, make(chan struct{}, 2)}
+	file.fillFirstPage(t, func() {})
+	file.cache.SetBackend(file)
+	file.cache.updateNode(file.id, func(node *node) {
+		node.pages.storerCount, node.pages.size.announced, node.pages.size.markedAt = 1, SizeMarker, getNow()
+	})
+	_, _ = file.cache.FetchAttributes(t.Context(), func() (volume.Attributes, error) { // It fails with the lookups.
+		attributes := file.buildAttributes()
+		attributes.Mode |= 0o600
+		return attributes, nil
+	}, SizeFromReply, Requester{})
+	if len(file.lookups) == 0 || !file.hasWriteLease {
+		t.Errorf("there were %d lookups with hasWriteLease %t, expected some with it", len(file.lookups), file.hasWriteLease)
+	}
+}

@@ -68,7 +68,11 @@ func (volume *Volume) RetainWriteLease(file uint64) bool {
 		return false
 	}
 	writer.stores.mappedFence = writer.Fence
-	return writer.peekLeasedInode() != nil
+	// Only a read lease can show a fence. A fill needs that too, unless it ends a lookup that the recall of that lease waits for.
+	authority, _ := writer.getAuthority()
+	view, isCached := writer.volume.session.PeekKept(authority, false)
+	_, isHeld := writer.resolveView(view)
+	return isHeld || !isCached
 }
 
 // AcquireWriteLease waits for the lease that RetainWriteLease needs. It can be released again before the call returns.
