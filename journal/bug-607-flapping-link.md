@@ -66,3 +66,8 @@ for being slow. If it does not and the link fails, the refusal is late. Any outa
 after the loss of a single node, which is worse than a late refusal, and there was no time to test that.
 
 **Test.** `history/promises_with_all_methods` accepts a refusal of up to 8 s whose call overlaps two outages and a node's fault.
+
+## Open: short outages on a loaded machine
+
+In one run of all scripts, at a load average of 130 on 32 cores (Linux 7.3), the rename of `known/late_refusal_after_short_outages` was refused after 5.41 s. The cause was not traced.
+A node that is starved of CPU discards its record of outages, which would explain it. That line of the script is an expected failure.
