@@ -198,8 +198,7 @@ func TestCachesSurviveUnrelatedChanges(t *testing.T) {
 
 // FLUSH is the only request that names the process whose fcntl(2) locks a close ends.
 func TestReadOnlyHandleSendsFlush(t *testing.T) {
-	t.Parallel()
-	mount := startMount(t)
+	mount := startMount(t) // The test is not parallel, since each child process closes a copy of the descriptor.
 	mount.addFile("file", "content")
 	mount.expectContent("file", "content")
 	if count := mount.takeCounts().Requests[fusedev.OpFlush]; count != 1 {
