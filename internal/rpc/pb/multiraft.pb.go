@@ -639,7 +639,9 @@ type RaftNodeRecord struct {
 	// peers lists the records that changed since the previous batch.
 	Peers []*RaftPeerRecord `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
 	// runs, if not empty, replaces the latest runs of this incarnation, oldest first.
-	Runs          []*RaftRun `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"`
+	Runs []*RaftRun `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"`
+	// site_history accompanies runs. It is the last one that this incarnation has served in, if any.
+	SiteHistory   *SiteHistory `protobuf:"bytes,6,opt,name=site_history,json=siteHistory,proto3" json:"site_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +707,13 @@ func (x *RaftNodeRecord) GetPeers() []*RaftPeerRecord {
 func (x *RaftNodeRecord) GetRuns() []*RaftRun {
 	if x != nil {
 		return x.Runs
+	}
+	return nil
+}
+
+func (x *RaftNodeRecord) GetSiteHistory() *SiteHistory {
+	if x != nil {
+		return x.SiteHistory
 	}
 	return nil
 }
@@ -1182,8 +1191,9 @@ type RaftEnvelope struct {
 	Verdict      *RaftVerdict `protobuf:"bytes,8,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// request_time is a reading of the sender's clock. It accompanies needs_verdict.
 	RequestTime int64 `protobuf:"varint,16,opt,name=request_time,json=requestTime,proto3" json:"request_time,omitempty"`
-	// runs are those of RaftNodeRecord. They accompany needs_verdict and verdict.
-	Runs []*RaftRun `protobuf:"bytes,17,rep,name=runs,proto3" json:"runs,omitempty"`
+	// runs and site_history are those of RaftNodeRecord. They accompany needs_verdict and verdict.
+	Runs        []*RaftRun   `protobuf:"bytes,17,rep,name=runs,proto3" json:"runs,omitempty"`
+	SiteHistory *SiteHistory `protobuf:"bytes,19,opt,name=site_history,json=siteHistory,proto3" json:"site_history,omitempty"`
 	// accepted_run_id is the run of the receiver whose disk has all that the sender has seen of it.
 	AcceptedRunId     uint64                  `protobuf:"fixed64,15,opt,name=accepted_run_id,json=acceptedRunId,proto3" json:"accepted_run_id,omitempty"`
 	Messages          []*RaftMessage          `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
@@ -1300,6 +1310,13 @@ func (x *RaftEnvelope) GetRequestTime() int64 {
 func (x *RaftEnvelope) GetRuns() []*RaftRun {
 	if x != nil {
 		return x.Runs
+	}
+	return nil
+}
+
+func (x *RaftEnvelope) GetSiteHistory() *SiteHistory {
+	if x != nil {
+		return x.SiteHistory
 	}
 	return nil
 }
@@ -1624,7 +1641,7 @@ var File_multiraft_proto protoreflect.FileDescriptor
 
 const file_multiraft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fmultiraft.proto\x12\x06roamfs\x1a\fhealth.proto\"l\n" +
+	"\x0fmultiraft.proto\x12\x06roamfs\x1a\fhealth.proto\x1a\rsitemap.proto\"l\n" +
 	"\n" +
 	"RaftMember\x12\x1d\n" +
 	"\n" +
@@ -1682,7 +1699,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x11served_generation\x18\a \x01(\x04R\x10servedGeneration\"D\n" +
 	"\aRaftRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
-	"\x10start_generation\x18\x02 \x01(\x04R\x0fstartGeneration\"\xd0\x01\n" +
+	"\x10start_generation\x18\x02 \x01(\x04R\x0fstartGeneration\"\x88\x02\n" +
 	"\x0eRaftNodeRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1e\n" +
 	"\n" +
@@ -1690,7 +1707,8 @@ const file_multiraft_proto_rawDesc = "" +
 	"generation\x12)\n" +
 	"\x10site_fingerprint\x18\x03 \x01(\x06R\x0fsiteFingerprint\x12,\n" +
 	"\x05peers\x18\x04 \x03(\v2\x16.roamfs.RaftPeerRecordR\x05peers\x12#\n" +
-	"\x04runs\x18\x05 \x03(\v2\x0f.roamfs.RaftRunR\x04runs\"\xc3\x02\n" +
+	"\x04runs\x18\x05 \x03(\v2\x0f.roamfs.RaftRunR\x04runs\x126\n" +
+	"\fsite_history\x18\x06 \x01(\v2\x13.roamfs.SiteHistoryR\vsiteHistory\"\xc3\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1734,7 +1752,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\vlast_change\x18\x03 \x01(\v2\x1a.roamfs.RaftCommittedEntryR\n" +
 	"lastChange\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\xb4\x06\n" +
+	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\xec\x06\n" +
 	"\fRaftEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
@@ -1749,7 +1767,8 @@ const file_multiraft_proto_rawDesc = "" +
 	"\rneeds_verdict\x18\a \x01(\bR\fneedsVerdict\x12-\n" +
 	"\averdict\x18\b \x01(\v2\x13.roamfs.RaftVerdictR\averdict\x12!\n" +
 	"\frequest_time\x18\x10 \x01(\x03R\vrequestTime\x12#\n" +
-	"\x04runs\x18\x11 \x03(\v2\x0f.roamfs.RaftRunR\x04runs\x12&\n" +
+	"\x04runs\x18\x11 \x03(\v2\x0f.roamfs.RaftRunR\x04runs\x126\n" +
+	"\fsite_history\x18\x13 \x01(\v2\x13.roamfs.SiteHistoryR\vsiteHistory\x12&\n" +
 	"\x0faccepted_run_id\x18\x0f \x01(\x06R\racceptedRunId\x12/\n" +
 	"\bmessages\x18\t \x03(\v2\x13.roamfs.RaftMessageR\bmessages\x125\n" +
 	"\n" +
@@ -1819,7 +1838,8 @@ var file_multiraft_proto_goTypes = []any{
 	(*RaftVerdict)(nil),          // 15: roamfs.RaftVerdict
 	(*RaftSnapshotRequest)(nil),  // 16: roamfs.RaftSnapshotRequest
 	(*RaftSnapshotChunk)(nil),    // 17: roamfs.RaftSnapshotChunk
-	(*HealthReport)(nil),         // 18: roamfs.HealthReport
+	(*SiteHistory)(nil),          // 18: roamfs.SiteHistory
+	(*HealthReport)(nil),         // 19: roamfs.HealthReport
 }
 var file_multiraft_proto_depIdxs = []int32{
 	0,  // 0: roamfs.RaftMembership.members:type_name -> roamfs.RaftMember
@@ -1828,22 +1848,24 @@ var file_multiraft_proto_depIdxs = []int32{
 	4,  // 3: roamfs.RaftLogRecord.entries:type_name -> roamfs.RaftEntry
 	6,  // 4: roamfs.RaftNodeRecord.peers:type_name -> roamfs.RaftPeerRecord
 	7,  // 5: roamfs.RaftNodeRecord.runs:type_name -> roamfs.RaftRun
-	4,  // 6: roamfs.RaftMessage.entries:type_name -> roamfs.RaftEntry
-	3,  // 7: roamfs.RaftMembershipNotice.last_change:type_name -> roamfs.RaftCommittedEntry
-	15, // 8: roamfs.RaftEnvelope.verdict:type_name -> roamfs.RaftVerdict
-	7,  // 9: roamfs.RaftEnvelope.runs:type_name -> roamfs.RaftRun
-	9,  // 10: roamfs.RaftEnvelope.messages:type_name -> roamfs.RaftMessage
-	10, // 11: roamfs.RaftEnvelope.heartbeats:type_name -> roamfs.RaftHeartbeat
-	11, // 12: roamfs.RaftEnvelope.heartbeat_replies:type_name -> roamfs.RaftHeartbeatReply
-	12, // 13: roamfs.RaftEnvelope.membership_queries:type_name -> roamfs.RaftMembershipQuery
-	13, // 14: roamfs.RaftEnvelope.membership_notices:type_name -> roamfs.RaftMembershipNotice
-	18, // 15: roamfs.RaftEnvelope.health:type_name -> roamfs.HealthReport
-	2,  // 16: roamfs.RaftSnapshotRequest.offer:type_name -> roamfs.RaftReplicaState
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 6: roamfs.RaftNodeRecord.site_history:type_name -> roamfs.SiteHistory
+	4,  // 7: roamfs.RaftMessage.entries:type_name -> roamfs.RaftEntry
+	3,  // 8: roamfs.RaftMembershipNotice.last_change:type_name -> roamfs.RaftCommittedEntry
+	15, // 9: roamfs.RaftEnvelope.verdict:type_name -> roamfs.RaftVerdict
+	7,  // 10: roamfs.RaftEnvelope.runs:type_name -> roamfs.RaftRun
+	18, // 11: roamfs.RaftEnvelope.site_history:type_name -> roamfs.SiteHistory
+	9,  // 12: roamfs.RaftEnvelope.messages:type_name -> roamfs.RaftMessage
+	10, // 13: roamfs.RaftEnvelope.heartbeats:type_name -> roamfs.RaftHeartbeat
+	11, // 14: roamfs.RaftEnvelope.heartbeat_replies:type_name -> roamfs.RaftHeartbeatReply
+	12, // 15: roamfs.RaftEnvelope.membership_queries:type_name -> roamfs.RaftMembershipQuery
+	13, // 16: roamfs.RaftEnvelope.membership_notices:type_name -> roamfs.RaftMembershipNotice
+	19, // 17: roamfs.RaftEnvelope.health:type_name -> roamfs.HealthReport
+	2,  // 18: roamfs.RaftSnapshotRequest.offer:type_name -> roamfs.RaftReplicaState
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_multiraft_proto_init() }
@@ -1852,6 +1874,7 @@ func file_multiraft_proto_init() {
 		return
 	}
 	file_health_proto_init()
+	file_sitemap_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

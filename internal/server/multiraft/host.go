@@ -242,6 +242,11 @@ func (host *Host) GetStatus() Status { return host.node.GetStatus() }
 // GetIdentityStatus returns the relation of the node to its site.
 func (host *Host) GetIdentityStatus() IdentityStatus { return host.node.GetIdentityStatus() }
 
+// RecordSiteHistory calls core.Node.RecordSiteHistory.
+func (host *Host) RecordSiteHistory(incarnation uint64, history *pb.SiteHistory) {
+	host.node.RecordSiteHistory(incarnation, history)
+}
+
 // AgreesWith returns the result of core.Node.AgreesWith.
 func (host *Host) AgreesWith(node uint32, runID uint64) bool {
 	return host.node.AgreesWith(node, runID)

@@ -265,6 +265,7 @@ func (announcer *announcer) runSender(ctx context.Context) {
 				announcer.applyUpdate(peer)
 			}
 		}
+		announcer.node.recordServedHistory()
 		announcer.sendUpdates()
 	}
 }

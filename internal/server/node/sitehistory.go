@@ -74,6 +74,13 @@ func (replica *mapReplica) runHistory(ctx context.Context, term uint64) {
 	}
 }
 
+// recordServedHistory runs on the goroutine of refreshIdentity, so the admission is not that of an earlier incarnation.
+func (node *Node) recordServedHistory() {
+	if node.admission.isServing() {
+		node.host.RecordSiteHistory(node.identity.Load().Incarnation, node.admission.history.Load())
+	}
+}
+
 func (run *historyRun) advanceHistory(ctx context.Context) (*pb.SiteHistory, error) {
 	result, err := run.replica.commitHistoryCommand(ctx, run.term, &pb.HistoryCommand{
 		Kind: &pb.HistoryCommand_AdvanceRun{AdvanceRun: run.id}, EarlierSites: run.earlierSites, IsFounded: run.replica.node.evidence.wasNew,

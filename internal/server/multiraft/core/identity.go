@@ -41,7 +41,10 @@ type identity struct {
 	// nextIncarnation and nextRuns are those of the next batch.
 	nextIncarnation uint64
 	nextRuns        []*pb.RaftRun
-	areRunsChanged  bool // the log has an older copy of nextRuns
+	areRunsChanged  bool // the log has an older copy of nextRuns or siteHistory
+	// siteHistory is that of pb.RaftNodeRecord. isSiteHistoryCopied means that a suspect disk has recorded none since its start.
+	siteHistory         *pb.SiteHistory
+	isSiteHistoryCopied bool
 
 	disk             DiskAssessment
 	verificationTime clock.Instant // from then on, the node does not wait for silent witnesses
@@ -61,7 +64,7 @@ func (own *identity) addIdentity(envelope *pb.RaftEnvelope) {
 	envelope.Generation = own.generation
 	envelope.SiteFingerprint = own.siteFingerprint
 	if envelope.NeedsVerdict || envelope.Verdict != nil {
-		envelope.Runs = own.runs
+		envelope.Runs, envelope.SiteHistory = own.runs, own.siteHistory
 	}
 }
 
@@ -338,7 +341,7 @@ func (node *Node) renewIdentity() {
 	}
 	counter := seenIncarnation>>incarnationCounterShift + 1
 	own.phase, own.nextIncarnation = phaseRenewing, counter<<incarnationCounterShift|uint64(node.random.Uint32())
-	own.nextRuns, own.areRunsChanged = appendRun(nil, node.random.Uint64(), own.generation), true
+	own.nextRuns, own.siteHistory, own.areRunsChanged = appendRun(nil, node.random.Uint64(), own.generation), nil, true
 	node.config.Logger.Info("joining the site under a new incarnation", "incarnation", own.nextIncarnation)
 	node.config.OnIdentityChange()
 }

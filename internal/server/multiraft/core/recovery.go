@@ -19,6 +19,7 @@ type Recovery struct {
 	// replicas holds, per group, the replica of the last record of the current incarnation.
 	replicas     map[uint32]*recoveredReplica
 	firstSegment uint64
+	siteHistory  *pb.SiteHistory
 }
 
 // recoveredReplica is the part of a replica's durable state that the log holds.
@@ -51,7 +52,7 @@ func (recovery *Recovery) AddBatch(batch Batch, placement Placement) {
 	}
 	recovery.node = batch.Node
 	if len(batch.Node.Runs) > 0 {
-		recovery.runs = batch.Node.Runs
+		recovery.runs, recovery.siteHistory = batch.Node.Runs, batch.Node.SiteHistory
 	}
 	for _, record := range batch.Node.Peers {
 		recovery.peers[record.Node] = record
@@ -95,6 +96,7 @@ func (recovery *Recovery) restoreNode(node *Node) error {
 	own.disk = node.config.AssessDisk(DiskHistory{own.incarnation, own.generation, recovery.runs})
 	own.runs = appendRun(recovery.runs, own.runID, own.generation)
 	own.nextRuns, own.areRunsChanged = own.runs, true
+	own.siteHistory, own.isSiteHistoryCopied = recovery.siteHistory, own.disk.IsSuspect
 	node.trimmer.roundSegment = recovery.firstSegment
 	for _, record := range recovery.peers {
 		remote := node.getPeer(record.Node)

@@ -7,8 +7,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// Two nodes agree if each one's disk contains the last position that the other has recorded of it. Only then
-// do they exchange Raft messages and record each other. Otherwise they conflict, which does not say whose disk is
+// Two nodes agree if each one's disk contains the last position that the other has recorded of it, and their site histories have
+// not diverged. Only then do they exchange Raft messages and record each other. Otherwise they conflict, which does not say whose disk is
 // wrong: a node with an old disk and one that has missed a restore look alike from the other's side.
 
 // agreement is the result of the exchange of verdicts with a peer. It is not stored.
@@ -33,6 +33,8 @@ type agreement struct {
 	lacksServedState bool
 	// hasNewDisk means that this run is the first to record the peer's incarnation.
 	hasNewDisk bool
+	// hasLastSiteRun means that the peer's site history has the last run that this disk has served in.
+	hasLastSiteRun bool
 }
 
 func (remote *peer) isAgreed() bool {
@@ -50,14 +52,17 @@ func (node *Node) hasRecentVerdict(remote *peer) bool {
 
 // isLeading reports whether remote serves now, without this node. Its own belief is no proof: it may have been paused during a restore.
 func (node *Node) isLeading(remote *peer) bool {
+	// If each has missed a restore of the other, the objection of a third node shows which restore was abandoned.
+	isOverruled := node.identity.isRejected && remote.verdict.GetHasMissedRestore()
 	return node.hasRecentVerdict(remote) && remote.verdict.IsServing && len(remote.verdict.LedGroups) > 0 &&
-		(!remote.hasConflict || !node.hasServedWithout(remote))
+		(!remote.hasConflict || !node.hasServedWithout(remote) || isOverruled)
 }
 
 // hasServedWithout reports whether this disk is a copy that has served, and has not agreed with remote since. If the two
-// conflict, the history of remote was abandoned by that restore.
+// conflict, the history of remote was abandoned by that restore. A disk that was reverted may have forgotten an agreement, which
+// the site history of remote then shows.
 func (node *Node) hasServedWithout(remote *peer) bool {
-	return remote.hasMissedRestore && !node.identity.disk.IsSuspect
+	return remote.hasMissedRestore && !node.identity.disk.IsSuspect && !remote.hasLastSiteRun
 }
 
 // AgreesWith reports whether this node and the run runID of node number belong to one history.
@@ -71,23 +76,23 @@ func (node *Node) AgreesWith(number uint32, runID uint64) (isAgreed bool) {
 
 // checkIdentities exchanges verdicts, and reports whether the envelope's contents may be used.
 func (node *Node) checkIdentities(remote *peer, envelope *pb.RaftEnvelope) bool {
-	if own := &node.identity; own.getNextRunID() != own.runID {
+	own := &node.identity
+	if own.getNextRunID() != own.runID {
 		return false // It has forgotten its peers, and must not agree with any before its own disk is superseded.
 	}
-	hasHistory := envelope.NeedsVerdict || envelope.Verdict != nil
-	if hasHistory && envelope.RunId != remote.acceptedRunID {
-		history := DiskHistory{envelope.Incarnation, envelope.Generation, envelope.Runs}
-		if envelope.RunId == remote.record.RunID || history.ContainsPosition(remote.record) {
+	if envelope.NeedsVerdict || envelope.Verdict != nil {
+		remote.hasLastSiteRun = !own.isSiteHistoryCopied && containsLastRun(envelope.SiteHistory, own.siteHistory)
+		if !remote.isOutdated(envelope) && !haveDiverged(own.siteHistory, envelope.SiteHistory) {
 			remote.acceptedRunID = envelope.RunId
 		}
 	}
 	isAccepted := envelope.RunId == remote.acceptedRunID
-	isAgreed := isAccepted && envelope.AcceptedRunId == node.identity.runID
+	isAgreed := isAccepted && envelope.AcceptedRunId == own.runID
 	if isAgreed {
 		node.recordPeer(remote, envelope)
 	}
 	if envelope.NeedsVerdict {
-		node.sendVerdict(remote, envelope, isAccepted)
+		node.sendVerdict(remote, envelope, !isAccepted && remote.isOutdated(envelope))
 	}
 	if envelope.Verdict != nil {
 		node.receiveVerdict(remote, envelope, isAccepted)
@@ -95,6 +100,12 @@ func (node *Node) checkIdentities(remote *peer, envelope *pb.RaftEnvelope) bool 
 		node.requestVerdict(remote)
 	}
 	return isAgreed && node.isVerified()
+}
+
+// isOutdated reports whether the disk history in envelope lacks this node's record of remote.
+func (remote *peer) isOutdated(envelope *pb.RaftEnvelope) bool {
+	history := DiskHistory{envelope.Incarnation, envelope.Generation, envelope.Runs}
+	return envelope.RunId != remote.record.RunID && !history.ContainsPosition(remote.record)
 }
 
 func (node *Node) recordPeer(remote *peer, envelope *pb.RaftEnvelope) {
@@ -137,17 +148,17 @@ func (node *Node) requestVerdicts(isSettled func(*peer) bool) {
 	}
 }
 
-func (node *Node) sendVerdict(remote *peer, request *pb.RaftEnvelope, isAccepted bool) {
+func (node *Node) sendVerdict(remote *peer, request *pb.RaftEnvelope, isOutdated bool) {
 	if remote.requestingRunID != request.RunId {
 		remote.requestingRunID, remote.firstRequestTime = request.RunId, node.now
 	}
 	verdict := &pb.RaftVerdict{
-		RunId: request.RunId, RequestTime: request.RequestTime, IsOutdated: !isAccepted, Incarnation: remote.record.Incarnation,
+		RunId: request.RunId, RequestTime: request.RequestTime, IsOutdated: isOutdated, Incarnation: remote.record.Incarnation,
 		IsServing: node.isServing(), IsDiskSuspect: node.identity.disk.IsSuspect || remote.hasMissedRestore, IsDiskEmptied: node.identity.disk.IsEmptied,
 		HasMissedRestore: node.hasServedWithout(remote),
 	}
 	history := DiskHistory{request.Incarnation, request.Generation, request.Runs}
-	verdict.LacksServedState = !isAccepted && remote.servedRecord.Generation != 0 && !history.ContainsPosition(remote.servedRecord)
+	verdict.LacksServedState = isOutdated && remote.servedRecord.Generation != 0 && !history.ContainsPosition(remote.servedRecord)
 	for local := range node.iterateReplicas {
 		if slices.Contains(listVoterNodes(local.group.state.Membership), remote.node) {
 			verdict.VoterGroups = append(verdict.VoterGroups, local.group.number)

@@ -98,7 +98,7 @@ func (node *Node) takeNodeRecord() *pb.RaftNodeRecord {
 	own := &node.identity
 	record := &pb.RaftNodeRecord{Incarnation: own.nextIncarnation, Generation: own.generation + 1, SiteFingerprint: own.siteFingerprint}
 	if own.areRunsChanged {
-		record.Runs, own.areRunsChanged = own.nextRuns, false
+		record.Runs, record.SiteHistory, own.areRunsChanged = own.nextRuns, own.siteHistory, false
 	}
 	for _, remote := range node.peers {
 		if remote.isRecordChanged {

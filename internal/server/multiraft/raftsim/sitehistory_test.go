@@ -1,0 +1,90 @@
+package raftsim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/core"
+)
+
+// serveInRuns starts nodes, and lets them serve in a site history with runIDs. Their disks are not suspect afterwards.
+func (site *checkedSite) serveInRuns(runIDs []uint64, nodes ...uint32) {
+	history := &pb.SiteHistory{}
+	for _, id := range runIDs {
+		history.Tick++
+		history.Runs = append(history.Runs, &pb.SiteRun{Id: id, FirstTick: history.Tick})
+	}
+	site.startNodes(nodes...)
+	site.waitForProgress(10 * time.Second)
+	for _, node := range nodes {
+		machine := site.GetMachine(node)
+		machine.Process.Raft.RecordSiteHistory(site.getStatus(node).Incarnation, history)
+		machine.Assessment = core.DiskAssessment{}
+	}
+	site.loop.RunFor(3 * time.Second)
+}
+
+func TestNodeThatMissedARestoreFormsNoMajorityWithAPeerThatWasDown(t *testing.T) {
+	for name, assessment := range map[string]core.DiskAssessment{"restored": suspectDisk, "on its own disk": {}} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, seed uint64) {
+				site := startCheckedSite(t, seed, 3, 1)
+				site.serveInRuns([]uint64{1}, 1, 2, 3)
+				backup, expectBackup := site.backUpSite()
+				site.serveInRuns([]uint64{1, 2}, 2, 3)
+				site.crashNodes(3)
+				site.swapDisk(1, backup[1], assessment)
+				site.swapDisk(2, backup[2], suspectDisk)
+				expectBackup()
+				site.startNodes(2)
+				site.GetMachine(2).Process.Raft.AcceptDisk()
+				site.serveInRuns([]uint64{1, 3}, 1, 2)
+				site.crashNodes(2)
+				site.startNodes(3)
+				if site.loop.RunFor(8 * time.Second); site.getStatus(3).IsVerified {
+					t.Fatal("the abandoned disk of node 3 is confirmed")
+				}
+				site.startNodes(2)
+				site.waitForConvergence()
+				site.requireFounderIncarnation(1, 2)
+			})
+		})
+	}
+}
+
+func TestNodeIsRebuiltByALeaderThatMissedItsEarlierRestore(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 1)
+		site.serveInRuns([]uint64{1}, 1, 2, 3)
+		backup, expectBackup := site.backUpSite()
+		site.serveInRuns([]uint64{1, 2}, 1, 2, 3)
+		site.restoreSite(func() {}, 2, 3)
+		site.serveInRuns([]uint64{1, 2, 3}, 2, 3)
+		site.crashNodes(3)
+		site.swapDisk(1, backup[1], suspectDisk)
+		site.swapDisk(2, backup[2], suspectDisk)
+		expectBackup()
+		site.serveInRuns([]uint64{1, 4}, 1, 2)
+		site.startNodes(3)
+		site.waitForConvergence()
+		site.requireFounderIncarnation(1, 2)
+	})
+}
+
+func TestRevertedCopyObeysAPeerThatHasJoinedItsRestore(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 1)
+		site.serveInRuns([]uint64{1}, 1, 2, 3)
+		copies, _ := site.backUpSite()
+		site.swapDisk(1, copies[1], suspectDisk)
+		site.swapDisk(2, copies[2], suspectDisk)
+		site.serveInRuns([]uint64{1, 2}, 1, 2)
+		snapshots, _ := site.backUpSite()
+		site.serveInRuns([]uint64{1, 2, 3}, 1, 3)
+		site.swapDisk(1, snapshots[1], currentDisk)
+		site.startNodes(1, 2)
+		site.waitForConvergence()
+		site.requireFounderIncarnation(2, 3)
+	})
+}
