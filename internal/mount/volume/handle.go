@@ -46,14 +46,15 @@ func isWritable(flags int) bool { return flags&syscall.O_ACCMODE != syscall.O_RD
 
 func (volume *Volume) newHandle(caller *pb.Credentials, file uint64, flags int) *Handle {
 	state := volume.states.openState(file)
+	handle := &Handle{volume: volume, state: state, caller: caller, flags: flags, number: state.handleCount.Add(1), openedAt: clock.Now()}
 	if isWritable(flags) {
 		state.writableCount.Add(1)
 	}
 	if flags&syscall.O_ACCMODE == syscall.O_RDWR {
-		state.storerCaller.Store(caller)
+		state.storers.Store(handle, nil)
 		state.storerCount.Add(1)
 	}
-	return &Handle{volume: volume, state: state, caller: caller, flags: flags, number: state.handleCount.Add(1), openedAt: clock.Now()}
+	return handle
 }
 
 func (handle *Handle) closeState() {
@@ -62,6 +63,7 @@ func (handle *Handle) closeState() {
 	}
 	if handle.flags&syscall.O_ACCMODE == syscall.O_RDWR {
 		handle.state.storerCount.Add(-1)
+		handle.state.storers.Delete(handle)
 	}
 	handle.volume.states.closeState(handle.state)
 }

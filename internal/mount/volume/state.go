@@ -3,8 +3,6 @@ package volume
 import (
 	"sync"
 	"sync/atomic"
-
-	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 const (
@@ -25,9 +23,9 @@ type inodeState struct {
 	referenceCount, openCount int
 	// writableCount counts the handles that are open for writing.
 	writableCount atomic.Int32
-	// storerCount counts those that are also open for reading, and so can back a writable mapping. storerCaller has opened the latest.
-	storerCount  atomic.Int32
-	storerCaller atomic.Pointer[pb.Credentials]
+	// storerCount counts those that are also open for reading, and so can back a writable mapping. storers has each such *Handle as a key.
+	storerCount atomic.Int32
+	storers     sync.Map
 	// hasRefusedStores states that no Sync has told the outcome of the stores for which a close was refused.
 	hasRefusedStores atomic.Bool
 

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
@@ -94,8 +97,7 @@ func (volume *Volume) AcquireWriteLease(ctx context.Context, file uint64) error 
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
 	if writer.Fence == 0 {
-		err := writer.acquireFileLease(ctx, state.storerCaller.Load(), &pb.AcquireWrite{IsForPages: true}, state.getLockLossCount())
-		if err != nil && !errors.Is(err, errLockLost) {
+		if err := writer.acquireLeaseForPages(ctx); err != nil && !errors.Is(err, errLockLost) {
 			return err
 		}
 	}
@@ -104,6 +106,24 @@ func (volume *Volume) AcquireWriteLease(ctx context.Context, file uint64) error 
 	}
 	_, err := writer.revalidateLease(ctx)
 	return err
+}
+
+// acquireLeaseForPages asks as the caller of each handle that can back a writable mapping, until one is not denied. Under
+// root squash, a caller can have lost write access since its open. It requires operation.
+func (writer *fileWriter) acquireLeaseForPages(ctx context.Context) error {
+	var deniedCallers []*pb.Credentials
+	for key := range writer.state.storers.Range {
+		caller := key.(*Handle).caller
+		if slices.ContainsFunc(deniedCallers, func(denied *pb.Credentials) bool { return proto.Equal(denied, caller) }) {
+			continue
+		}
+		err := writer.acquireFileLease(ctx, caller, &pb.AcquireWrite{IsForPages: true}, writer.state.getLockLossCount())
+		if !errors.Is(err, syscall.EACCES) && !errors.Is(err, syscall.EPERM) {
+			return err
+		}
+		deniedCallers = append(deniedCallers, caller)
+	}
+	return syscall.EACCES
 }
 
 func (writer *fileWriter) isMappedLocked() bool {
