@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -26,6 +28,9 @@ const (
 	relayExcluded
 )
 
+// relayStallTimeout is how long the serving process waits for one relayed request before it kills the relaying process.
+const relayStallTimeout = time.Second
+
 // relayHeader is the start of the queue. The requests follow it without gaps, and keep their offsets.
 type relayHeader struct {
 	// Only the first receiptCount of receipts have been used.
@@ -39,6 +44,17 @@ type relayHeader struct {
 	replyThread atomic.Uint32
 	// length is that of all requests so far.
 	length atomic.Int64
+
+	// message receives each request, so that the serving process can finish one whose relay was killed. Its unique ID is 0 between
+	// two requests. It is in the queue once length exceeds messageOffset.
+	messageOffset atomic.Int64
+	message       [inputBufferSize]byte
+	// relayThread is the procfs.OwnThread that relays, or 0 if that is unknown.
+	relayThread atomic.Uint32
+}
+
+func (header *relayHeader) getMessageHeader() *fuse.InHeader {
+	return (*fuse.InHeader)(unsafe.Pointer(&header.message))
 }
 
 const relayHeaderSize = int64(unsafe.Sizeof(relayHeader{}))
@@ -59,6 +75,10 @@ type Relay struct {
 	takenLength atomic.Int64
 	server      *server
 	receivers   receiverPool
+	// KillProcess kills the relaying process. It must be set before that starts.
+	KillProcess func()
+	// recoveryMutex is held during recoverRequest.
+	recoveryMutex sync.Mutex
 }
 
 // relayFileCount counts the files of a Relay itself.
@@ -116,41 +136,95 @@ func (relay *Relay) CloseClones() {
 }
 
 func (relay *Relay) closeFiles() error {
+	relay.recoveryMutex.Lock()
+	defer relay.recoveryMutex.Unlock()
 	return errors.Join(relay.device.Close(), relay.queue.Close(), relay.event.Close())
 }
 
 // RecordExit must be called when the relaying process has exited.
 func (relay *Relay) RecordExit() {
-	relay.header.replyLength.Store(0) // It may have been about to cancel a reply.
-	relay.header.owner.CompareAndSwap(relayReading, relayIdle)
+	relay.recoverRequest(func() bool { return true })
+}
+
+// recoverRequest finishes the relayRequest in progress if hasExited returns true for its thread.
+func (relay *Relay) recoverRequest(hasExited func() bool) {
+	relay.recoveryMutex.Lock()
+	defer relay.recoveryMutex.Unlock()
+	header, message := relay.header, relay.header.getMessageHeader()
+	if header.owner.Load() != relayReading || !hasExited() {
+		return
+	}
+	header.replyLength.Store(0) // It may have been about to cancel a reply.
+	// A request is pending only once its copy is complete.
+	if descriptor := int(relay.device.Fd()); message.Unique != 0 && (pageRead{descriptor: descriptor, unique: message.Unique}).isPending() {
+		relay.forwardMessage(descriptor)
+	}
+	relay.signalEvent()
+	relay.finishRequest()
+}
+
+// waitForRelay is waitWhile for the end of a relayRequest. A killed process can outlast the thread of that call, because its
+// notifications wait for write-backs that only the serving process then answers.
+func (relay *Relay) waitForRelay(isPending func() bool) {
+	var start time.Time
+	waitWhile(func() bool {
+		switch {
+		case !isPending():
+			return false
+		case start.IsZero():
+			start = time.Now()
+		case time.Since(start) > relayStallTimeout:
+			relay.recoverRequest(func() bool {
+				relay.KillProcess()
+				thread := procfs.OwnThread(relay.header.relayThread.Load())
+				return thread != 0 && thread.HasExited()
+			})
+		}
+		return true
+	})
 }
 
 // RelayRequests moves requests into the queue while isNeeded returns true. Only one call may be in progress.
 func (relay *Relay) RelayRequests(isNeeded func() bool) {
 	const pollTimeoutMs = 1
-	descriptor, message := int(relay.device.Fd()), make([]byte, inputBufferSize)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	thread, _ := procfs.GetOwnThread() // Without it, recoverRequest waits for RecordExit.
+	relay.header.relayThread.Store(uint32(thread))
+	descriptor := int(relay.device.Fd())
 	for isNeeded() {
-		if !relay.relayRequest(descriptor, message) {
+		if !relay.relayRequest(descriptor) {
 			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, pollTimeoutMs) // The next read reports a failure.
 		}
 	}
 }
 
 // relayRequest reports whether the device had a request.
-func (relay *Relay) relayRequest(descriptor int, message []byte) (isFound bool) {
+func (relay *Relay) relayRequest(descriptor int) (isFound bool) {
 	if relay.header.owner.Swap(relayReading) == relayExcluded {
 		relay.cancelReply()
 	}
-	defer relay.header.owner.Store(relayIdle)
-	length, err := unix.Read(descriptor, message)
-	if err != nil {
+	defer relay.finishRequest()
+	relay.header.messageOffset.Store(relay.header.length.Load())
+	if _, err := unix.Read(descriptor, relay.header.message[:]); err != nil {
 		relay.answerReceivedWriteBacks()
 		return false
 	}
-	request := new(Request)
-	request.setInput(message[:length])
+	relay.forwardMessage(descriptor)
+	return true
+}
+
+func (relay *Relay) finishRequest() {
+	relay.header.getMessageHeader().Unique = 0
+	relay.header.owner.Store(relayIdle)
+}
+
+// forwardMessage queues relayHeader.message, and answers it if it is a write-back. It may be repeated.
+func (relay *Relay) forwardMessage(descriptor int) {
+	header, request := relay.header, new(Request)
+	request.setInput(header.message[:header.getMessageHeader().Length])
 	switch {
-	case relay.appendMessage(request.input) != nil:
+	case header.length.Load() == header.messageOffset.Load() && relay.appendMessage(request.input) != nil:
 		// It fails if the request has ended.
 		_, _ = unix.Write(descriptor, getBytes(&fuse.OutHeader{Length: uint32(outHeaderSize), Status: -int32(unix.EIO), Unique: request.Unique}))
 	case isWriteBack(request):
@@ -159,7 +233,6 @@ func (relay *Relay) relayRequest(descriptor int, message []byte) (isFound bool) 
 	case isPageRead(request):
 		relay.relayedReads.addRequest(descriptor, request)
 	}
-	return true
 }
 
 func (relay *Relay) appendMessage(message []byte) error {
@@ -167,8 +240,12 @@ func (relay *Relay) appendMessage(message []byte) error {
 		return err
 	}
 	relay.header.length.Add(int64(len(message)))
-	_, _ = relay.event.Write(binary.NativeEndian.AppendUint64(nil, 1)) // It fails only if the counter overflows.
+	relay.signalEvent()
 	return nil
+}
+
+func (relay *Relay) signalEvent() {
+	_, _ = relay.event.Write(binary.NativeEndian.AppendUint64(nil, 1)) // It fails only if the counter overflows.
 }
 
 func answerWriteBack(descriptor int, unique uint64, size uint32) {
@@ -215,7 +292,7 @@ func (relay *Relay) takeRequests() {
 	}
 	// A longer queue shows that the request in progress is in it.
 	length := relay.header.length.Load()
-	waitWhile(func() bool { return relay.header.owner.Load() == relayReading && relay.header.length.Load() == length })
+	relay.waitForRelay(func() bool { return relay.header.owner.Load() == relayReading && relay.header.length.Load() == length })
 	if length = relay.header.length.Load(); relay.takenLength.Load() >= length {
 		return
 	}
@@ -278,7 +355,7 @@ func (relay *Relay) takeRequest() error {
 // excludeRelay takes all relayed requests, and keeps further ones in the device until allowRelay, or until the relay has cancelled
 // thread's reply of replyLength bytes. Only one call may be in progress.
 func (relay *Relay) excludeRelay(thread procfs.OwnThread, replyLength int) (allowRelay func()) {
-	waitWhile(func() bool {
+	relay.waitForRelay(func() bool {
 		relay.header.replyThread.Store(uint32(thread))
 		relay.header.replyLength.Store(uint32(replyLength))
 		return !relay.header.owner.CompareAndSwap(relayIdle, relayExcluded)

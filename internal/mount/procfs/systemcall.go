@@ -113,3 +113,9 @@ func (thread OwnThread) IsBlocked() bool {
 
 // IsRunnable reports whether thread has or waits for a processor.
 func (thread OwnThread) IsRunnable() bool { return thread.readStatus().IsRunnable() }
+
+// HasExited reports whether thread has ended. It may be that of a child process.
+func (thread OwnThread) HasExited() bool {
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
+	return errors.Is(err, os.ErrNotExist) || strings.HasPrefix(Status(content).getField("State"), "Z")
+}

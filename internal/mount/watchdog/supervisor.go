@@ -47,6 +47,7 @@ type Supervisor struct {
 // Start returns once the watchdog of a mount is ready. sizeMarker is the size that a file gets without a lease. mountPoint only labels the process.
 func Start(device *fusedev.Device, mountPoint string, sizeMarker uint64, logger *slog.Logger) (_ *Supervisor, err error) {
 	supervisor := &Supervisor{device: device, mountPoint: mountPoint, logger: logger, stopping: make(chan struct{}), stopped: make(chan struct{})}
+	device.GetRelay().KillProcess = supervisor.killProcess
 	if supervisor.Table, err = newTable(sizeMarker, supervisor.killProcess); err == nil {
 		started := make(chan error)
 		go supervisor.superviseProcess(started)
