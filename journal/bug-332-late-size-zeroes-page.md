@@ -17,3 +17,20 @@ Two other replies did it too: a LOOKUP with new permissions, which the kernel mu
 
 **Tests.** `TestReplyWithAnInodeZeroesNoBytesOfALaterFill`. `link_overwrites_saved_append_with_zeros.py` zeroed 292 bytes before the fix, 1,518 with `--chown`, and none after.
 `link_zeroes_appended_bytes_in_mapping.py` missed 61 appends before, and none after. A second run of `mixed` had no wrong result in 60,582 operations. A script with timed calls did not hit the race.
+
+## Under CPU load
+
+**Found by** a run of all scripts, in which the second script had two page faults fail. With four clusters and eight busy loops on three cores, 11 of 16 runs then showed zeros (Linux 7.3.0-fc-v892). None had a failed fault; that symptom is [336](bug-336-sigbus-beside-appends.md).
+
+**Cause** (from the code; no trace separates the two ways). The size that the reply repeated need not be the kernel's. The kernel stores that of a LINK or SETATTR whenever its thread runs, even after a recall has set the marker. And it still has the marker while a lookup is in progress or was ignored.
+
+**Fix.** Only the marker is harmless at any time. If a file has had pages, and is open with `O_RDWR`, contended or of uncertain size, these two requests revoke it and reply with the marker. For other files, a recall waits for the thread as for any reader of the size.
+A LOOKUP lowers an uncertain size with the mount's own lookups. No run showed zeros afterwards.
+
+One of the first 16 runs had a `link` fail with `ENOENT`, as in 408. By the code, a lookup of the size could store the count of an unlink in progress if an outdated reply preceded it, so the extra link now begins with the request.
+
+**What remains.** A reply that precedes a file's first READ relies on that wait, which ends after 250 ms.
+
+**Cost.** `link`, `chmod`, `chown` and `utimes` drop the pages of such a file. The median of `link` and `unlink` at the owner's site rose from 10 to 60 ms, in one run.
+
+**Tests.** `TestImposedSizeIsTheMarkerIfALateReplyCouldZeroAPage` and `TestLookupOfTheSizeDoesNotAnticipateAnUnlinkAfterAnOutdatedReply`.

@@ -122,7 +122,7 @@ func (fs *fileSystem) setAttributes(request request) error {
 			time.Sleep(fs.cache.GetChangeDelay(&attributes))
 		}
 	} else {
-		attributes.Size = fs.cache.KeepKernelSize(request.id, request.Pid, attributes.Size)
+		fs.cache.PrepareImposedSize(&attributes, request.Pid)
 	}
 	request.replyAttributes(new(fs.cache.BeginGrant()), &attributes)
 	if fs.cache.ConfirmPermissions(request.NodeId, &attributes); fragment.IsDirectory(request.id) {

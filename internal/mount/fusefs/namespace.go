@@ -119,7 +119,7 @@ func (fs *fileSystem) makeLink(request request) error {
 	return fs.createName(request, name, func() (volume.Entry, error) {
 		entry, err := fs.backend.Link(uninterruptible, request.getCaller(), input.Oldnodeid, name.Directory, name.Name)
 		if err == nil {
-			entry.Attributes.Size = fs.cache.KeepKernelSize(input.Oldnodeid, request.Pid, entry.Attributes.Size)
+			fs.cache.PrepareImposedSize(&entry.Attributes, request.Pid)
 		}
 		return entry, err
 	})
@@ -144,6 +144,7 @@ func (fs *fileSystem) removeName(request request) error {
 	if request.Opcode == fusedev.OpRmdir {
 		remove = fs.backend.RemoveDirectory
 	}
+	fs.cache.BeginUnlink(child)
 	err := remove(volume.WithRemovedChild(fs.applyRequiredChild(uninterruptible, request), child), request.getCaller(), name.Directory, name.Name)
 	if err == nil {
 		fs.cache.RecordDentry(kernelName, 0)

@@ -104,7 +104,7 @@ func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayB
 func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attributes, use SizeUse, requester Requester, receivedAt instant) error {
 	cache, file := grant.cache, attributes.ID
 	delay := cache.GetChangeDelay(attributes)
-	var hasUsers, isCovered, mayIgnore, mayLower, isContended, areLookupsLeased bool
+	var hasUsers, isCovered, mayIgnore, mayLower, isContended, isUncertain, areLookupsLeased bool
 	var pages *pageState
 	if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
 		cache.updateNode(file, func(node *node) {
@@ -116,6 +116,7 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 			needsSize := use == SizeToKernel || use == SizeFromKernel && (hasUsers && !isCovered || pages.size.mayExceed(attributes.Size))
 			mayIgnore = !needsSize && node.sent.hasPermissions(attributes)
 			mayLower, isContended = isCovered && pages.size.mayExceed(attributes.Size), getNow() < node.contendedUntil
+			isUncertain = pages.size.isUncertain() && node.needsMarkerInReply()
 		})
 	}
 	mayIgnore = mayIgnore || delay > 0 && cache.skipPermissions(attributes, use, requester)
@@ -156,9 +157,9 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 		return grant.addSizeReader(ctx, attributes, requester.Thread, receivedAt)
 	case mustWithhold, mayLower && mayIgnore && (isContended || lacksWriteLease || use == SizeUnused):
 		grant.ignoreReply(file)
-	case mayLower && use == SizeUnused:
+	case mayLower && use == SizeUnused && !isUncertain:
 		grant.mustKeepSize = true
-	case mayLower && use == SizeFromReply:
+	case mayLower:
 		if err := cache.lowerSize(ctx, attributes, receivedAt, func() {}); err != nil && !mayIgnore {
 			return err
 		} else if err != nil {

@@ -1,6 +1,9 @@
 package kernelcache
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestAttributeChangeKeepsTheKernelSize(t *testing.T) {
 	const resultSize = 50
@@ -29,3 +32,29 @@ func TestAttributeChangeKeepsTheKernelSize(t *testing.T) {
 		})
 	}
 }
+
+func TestImposedSizeIsTheMarkerIfALateReplyCouldZeroAPage(t *testing.T) {
+	const size = 100
+	for name, test := range map[string]struct {
+		updateNode func(*node)
+		expected   uint64
+	}{
+		"read-only file":   {func(*node) {}, size},
+		"file with stores": {func(node *node) { node.pages.storerCount = 1 }, SizeMarker},
+		"contended file":   {func(node *node) { node.contendedUntil = getNow().addDuration(time.Hour) }, SizeMarker},
+		"ignored decrease": {func(node *node) { node.pages.size.excessSize = SizeMarker }, SizeMarker},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := openLeasedFile(size)
+			file.fillFirstPage(t, func() {})
+			file.cache.updateNode(file.id, test.updateNode)
+			attributes, dropCount := file.buildAttributes(), file.dropCount.Load()
+			file.cache.PrepareImposedSize(&attributes, 0)
+			if isDropped := file.dropCount.Load() > dropCount; attributes.Size != test.expected || isDropped != (test.expected == SizeMarker) {
+				t.Errorf("the reply has size %d with isDropped %t, expected %d, and a drop only for the marker", attributes.Size, isDropped, test.expected)
+			}
+		})
+	}
+}
+
+func (*leasedFile) RaiseSize(uint64, uint64) error { return nil }

@@ -86,6 +86,11 @@ func (sent *sentAttributes) hasPermissions(attributes *volume.Attributes) bool {
 		(sent.linkCount >= attributes.LinkCount || fragment.IsDirectory(attributes.ID))
 }
 
+// BeginUnlink precedes the removal of a name of id, which may be 0. A count from then on may lack that name before the kernel subtracts it.
+func (cache *Cache) BeginUnlink(id uint64) {
+	cache.updateNode(id, func(node *node) { node.sent.unlinkedUntil = getNow().addDuration(contentionDuration) })
+}
+
 // RecordUnlink records that the kernel lowers its link count of id, which may be 0.
 func (cache *Cache) RecordUnlink(id uint64) {
 	cache.updateNode(id, func(node *node) {

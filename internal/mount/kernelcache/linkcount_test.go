@@ -26,3 +26,11 @@ func TestLookupOfTheSizeDoesNotAnticipateAnUnlink(t *testing.T) {
 		}
 	})
 }
+
+func TestLookupOfTheSizeDoesNotAnticipateAnUnlinkAfterAnOutdatedReply(t *testing.T) {
+	file := openLeasedFile(100)
+	file.cache.BeginUnlink(file.id)
+	if count := file.cache.KeepLinkCount(file.id, 1); count != 2 {
+		t.Errorf("the lookup has the link count %d, expected 2", count)
+	}
+}

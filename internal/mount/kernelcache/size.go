@@ -148,6 +148,11 @@ func (size *sizeState) mayExceed(value uint64) bool {
 	return max(size.announced, size.excessSize) > value
 }
 
+// isUncertain reports whether the kernel may have ignored the decrease to announced.
+func (size *sizeState) isUncertain() bool {
+	return size.announced < SizeMarker && size.excessSize > size.announced
+}
+
 // isTruncatedSince reports whether a truncation is in progress or has ended after start.
 func (size *sizeState) isTruncatedSince(start instant) bool {
 	return size.truncationCount > 0 || size.truncatedAt > max(start, 0)
@@ -180,16 +185,41 @@ func (cache *Cache) KeepKernelSize(file uint64, thread uint32, resultSize uint64
 	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
 		switch state := &pages.size; {
 		case pages.userCount == 0:
+		case state.pendingLookupCount > 0: // The kernel may or may not have stored the size of this lookup.
+			return true
 		case state.announced < SizeMarker:
 			size = max(size, state.announced)
-		case state.pendingLookupCount > 0: // The marker would replace the size that this lookup stores.
-			return true
+			state.addReader(thread)
 		default:
 			size, state.misplacedAt, state.misplacedThread = state.announced, getNow(), thread
 		}
 		return false
 	})
 	return size
+}
+
+// PrepareImposedSize sets the size of attributes for the reply to thread's LINK or SETATTR, which the kernel stores even after
+// a later size. Only the marker then zeroes no bytes, so a file for which needsMarkerInReply is true is revoked first.
+func (cache *Cache) PrepareImposedSize(attributes *volume.Attributes, thread uint32) {
+	for file, resultSize := attributes.ID, attributes.Size; ; {
+		attributes.Size = cache.KeepKernelSize(file, thread, resultSize)
+		var needsMarker bool
+		cache.updateNode(file, func(node *node) { needsMarker = node.needsMarkerInReply() })
+		if needsMarker && attributes.Size < SizeMarker {
+			cache.revokeFile(file)
+		} else if delay := cache.GetChangeDelay(attributes); delay > 0 {
+			time.Sleep(delay)
+		} else {
+			return
+		}
+	}
+}
+
+// needsMarkerInReply reports whether the pages of file are in use, and either can be written back or are likely to get another size.
+func (file *node) needsMarkerInReply() bool {
+	pages := &file.pages
+	isUsed := pages.userCount > 0 && (pages.filledAt != 0 || len(pages.fills) > 0)
+	return isUsed && (pages.storerCount > 0 || getNow() < file.contendedUntil || pages.size.isUncertain())
 }
 
 // recordImposedSize records a reply whose size the kernel applies at an unknown time, with or without a
