@@ -11,3 +11,13 @@
 **Cost.** If `/proc` does not show that a refused write began its own call, and it continues one of 1 MiB, the error is reported twice.
 
 **Tests** (Linux 7.3.0). `short_write_stores_more_than_its_count.py` failed before. The tester's version required the second write to succeed and the size to equal the count; it now also accepts a refusal of that write if the file is a prefix of the content.
+
+## `fsync` and `close` hid the error
+
+**Found by** the independent tester of the last fixes (a model): both succeeded after the heal, so a program that appended the rest through a new descriptor duplicated the part.
+
+**Fix.** Until a write or an `fsync` of that descriptor has reported the part, `fsync` and `close` give `EIO`. `EHOSTUNREACH` was rejected, because a program may repeat such a call until it succeeds.
+
+**Cost.** In the case above in which the error is reported twice, that `EIO` comes although nothing was lost.
+
+**Tests** (Linux 7.3.0-fc-v892). `short_write_hides_error_from_fsync_and_close.py` failed before. The tester also made the first script stricter: at most one part may follow the count, the refused write must write nothing, and the descriptor must recover.

@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -11,6 +12,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
+
+// errUncountedPart is no refusal, because a successful repetition of fsync would then confirm the short count.
+var errUncountedPart = fmt.Errorf("a short write has stored more bytes than its count: %w", syscall.EIO)
 
 // writeInOrder is writeFile. The kernel sends all parts of an asynchronous append at once, under the inode's
 // lock. Each goes to the true end of the file, so it must wait for the previous one, and fail if that did.
@@ -37,6 +41,7 @@ func (fs *fileSystem) writeInOrder(request request) error {
 func (fs *fileSystem) writePart(request request, input *fuse.WriteIn, length int) error {
 	file := fs.files.getState(input.Fh)
 	if err := file.unreportedError.Swap(nil); err != nil {
+		file.hasUncountedPart.Store(false)
 		return *err
 	}
 	if !fs.getSplitWrite(request.id).mayBeContinuedBy(request, input) {
@@ -46,6 +51,7 @@ func (fs *fileSystem) writePart(request request, input *fuse.WriteIn, length int
 	err := fs.writeFile(request, continuation)
 	if err != nil && continuation.IsApplied && !continuation.IsNewCall() && !isSubmitting(procfs.Thread(request.Pid)) {
 		file.unreportedError.Store(&err)
+		file.hasUncountedPart.Store(true)
 	}
 	return err
 }

@@ -162,5 +162,10 @@ func (fs *fileSystem) syncFile(request request) error {
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
 	}
-	return fs.getHandle(input.Fh).Sync(uninterruptible)
+	file := fs.files.getState(input.Fh)
+	err := file.handle.Sync(uninterruptible)
+	if err == nil && file.hasUncountedPart.Swap(false) {
+		return errUncountedPart
+	}
+	return err
 }

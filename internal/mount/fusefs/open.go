@@ -38,7 +38,9 @@ type openFile struct {
 	// openRequest is the unique ID of the OPEN or CREATE.
 	openRequest uint64
 	// unreportedError is that of a part that has taken effect, which the kernel has replaced by a short count.
-	unreportedError  atomic.Pointer[error]
+	unreportedError atomic.Pointer[error]
+	// hasUncountedPart states that neither a write nor an fsync has failed for that part.
+	hasUncountedPart atomic.Bool
 	lastMarkedAppend atomic.Pointer[markedAppend]
 	lockOptions      lockOptions
 }
@@ -162,7 +164,10 @@ func (fs *fileSystem) flushFile(request request) error {
 			file.handle.RecordRefusedStores()
 		}
 	}
-	return cmp.Or(file.handle.Flush(uninterruptible, input.LockOwner), err)
+	if err = cmp.Or(file.handle.Flush(uninterruptible, input.LockOwner), err); err == nil && file.hasUncountedPart.Load() {
+		return errUncountedPart // It stays, because this may be the close of a duplicate, whose result nobody checks.
+	}
+	return err
 }
 
 // releaseFile logs its error, because close(2) has already returned.

@@ -35,6 +35,8 @@ const maxAcquisitionCount = 8
 // FetchAttributes calls fetch, perhaps repeatedly, and prepares the kernel's pages and file size for its
 // last result, which requester waits for. It returns the Grant of that result.
 func (cache *Cache) FetchAttributes(ctx context.Context, fetch func() (volume.Attributes, error), use SizeUse, requester Requester) (Grant, error) {
+	finishAcquisition := func() {}
+	defer func() { finishAcquisition() }()
 	for wait, acquisitionCount := cache.beginLeaseWait(0), 0; ; {
 		grant := cache.BeginGrant()
 		grant.mayAcquire = acquisitionCount < maxAcquisitionCount
@@ -46,7 +48,11 @@ func (cache *Cache) FetchAttributes(ctx context.Context, fetch func() (volume.At
 		case errors.Is(err, errChangeDelayed):
 			continue
 		case errors.Is(err, errLacksWriteLease):
-			if acquisitionCount++; cache.backend.AcquireWriteLease(ctx, attributes.ID) != nil { // The next fetch reports a cut.
+			finishAcquisition()
+			if finishAcquisition, err = cache.acquireLeaseForSize(ctx, attributes.ID); errors.Is(err, syscall.EHOSTUNREACH) {
+				return grant, err
+			}
+			if acquisitionCount++; err != nil {
 				acquisitionCount = maxAcquisitionCount
 			}
 			continue

@@ -33,6 +33,8 @@ type pageState struct {
 	fills    []*fill
 	filledAt instant
 	refused  *refusedFill
+	// sizeRequests are those that have asked for the write lease to lower the size, and are not answered yet.
+	sizeRequests []*sizeRequest
 	// fillsHeldUntil ends the wait of READ requests for a truncation (truncation.go).
 	fillsHeldUntil instant
 	// isWriteBackSuspended states that the SETATTR of a truncation holds them, also against a lookup.

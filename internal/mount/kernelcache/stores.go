@@ -91,6 +91,22 @@ func (cache *Cache) acquireWriteLease(ctx context.Context, file uint64, current 
 	return nil
 }
 
+// sizeRequest needs the write lease for the lookups of lowerSize.
+type sizeRequest struct{ hasWriteLease bool }
+
+// acquireLeaseForSize waits for the write lease of file. Its release then waits for finish, as it does for a READ. finish must also follow a failure.
+func (cache *Cache) acquireLeaseForSize(ctx context.Context, file uint64) (finish func(), err error) {
+	request := new(sizeRequest)
+	cache.updateNode(file, func(node *node) { node.pages.sizeRequests = append(node.pages.sizeRequests, request) })
+	err = cache.backend.AcquireWriteLease(ctx, file)
+	cache.updateNode(file, func(*node) { request.hasWriteLease = err == nil })
+	return func() {
+		cache.updateNode(file, func(node *node) {
+			node.pages.sizeRequests = slices.DeleteFunc(node.pages.sizeRequests, func(other *sizeRequest) bool { return other == request })
+		})
+	}, err
+}
+
 // lacksWriteLease reports whether a READ waits for the write lease, and thus perhaps for a recall.
 func (pages *pageState) lacksWriteLease() bool {
 	return slices.ContainsFunc(pages.fills, func(current *fill) bool { return current.lacksWriteLease })
@@ -102,6 +118,9 @@ func (cache *Cache) WriteBackPages(file uint64, stopFills func()) {
 	cache.updateNode(file, func(node *node) {
 		for _, current := range node.pages.fills {
 			current.lacksWriteLease = false
+		}
+		for _, request := range node.pages.sizeRequests {
+			request.hasWriteLease = true
 		}
 	})
 	cache.serveWaitingReaders(file)

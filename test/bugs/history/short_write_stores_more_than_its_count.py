@@ -27,10 +27,13 @@ def check_promise(simulation, is_control):
         count = result.result()
         run_sim("heal"), time.sleep(5)
         size = owner.stat().st_size
+        assert is_control or count < len(content), "the cut has missed the write"
         rest_result = get_outcome(file.write, content[count:])
-    if rest_result == "EHOSTUNREACH" and not is_control:
-        saved = owner.read_bytes()
-        return report_result("the file is a prefix with the counted bytes", content.startswith(saved) and len(saved) >= count, True)
+        if rest_result == "EHOSTUNREACH" and not is_control:
+            return all([report_result("at most the refused part follows the counted bytes", size - count in (0, MIB), True),
+                        report_result("size after the write that reports the error", owner.stat().st_size, size),
+                        report_result("count of the next write", get_outcome(file.write, content[size:]), len(content) - size),
+                        report_result("the file equals the content", owner.read_bytes() == content, True)])
     assert rest_result == len(content) - count
     return all([report_result("size after the first write, whose count is expected", size, count),
                 report_result("index of each MiB", list(owner.read_bytes()[::MIB]), list(range(PART_COUNT)))])
