@@ -14,6 +14,8 @@ Rejected: refusing each peer that has run since a copy's record of it. After a m
 
 **What remains.** Such a pair still agrees if one of its disks has stored no run since the backup: it has last served under an earlier release, or only while the site map group had no leader.
 It can also agree if one history has had 64 runs since the backup. Neither was tried on real processes; docs/backup.md lists both with [bug 106](bug-106-old-disks.md).
+Histories are compared only when a node accepts a run. In a simulation, a late copy that had not served yet agreed with an abandoned disk that the serving nodes could not reach.
+Ending that agreement later does not suffice, because the abandoned node may take over the other history by then; I removed that attempt.
 
 **Tests.** Without the comparison, replicas apply different commands in `TestNodeThatMissedARestoreFormsNoMajorityWithAPeerThatWasDown`.
 `operator/node_that_missed_restore_agrees_with_idle_peer` fails before the fix and passes with it, on Linux 7.3.

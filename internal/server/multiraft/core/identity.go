@@ -154,7 +154,7 @@ func (node *Node) obeysObjection(remote *peer) bool {
 	hasMissedRestore := node.hasServedWithout(remote) || own.hasServed && remote.record.Incarnation == emptyIncarnation
 	// A witness file that lacks a state which this node has served from was reverted with the disk.
 	isCurrent := own.disk.IsCurrent && (!remote.lacksServedState || remote.record.Incarnation == emptyIncarnation)
-	return remote.objectingIncarnation != 0 && !isCurrent && !hasMissedRestore
+	return remote.objectingIncarnation != 0 && !isCurrent && !hasMissedRestore && !node.isJoiningWithout(remote)
 }
 
 func (node *Node) listMissingVerdicts() (missing []uint32) {

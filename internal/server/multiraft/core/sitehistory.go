@@ -24,6 +24,13 @@ func (node *Node) RecordSiteHistory(incarnation uint64, history *pb.SiteHistory)
 	})
 }
 
+// isJoiningWithout reports whether this disk is a copy, and a peer that has confirmed it serves in another site history than remote.
+func (node *Node) isJoiningWithout(remote *peer) bool {
+	return node.identity.disk.IsSuspect && slices.ContainsFunc(node.peers, func(other *peer) bool {
+		return other.hasConfirmed() && other.verdict.IsServing && haveDiverged(other.siteHistory, remote.siteHistory)
+	})
+}
+
 // containsLastRun reports whether other has a last run, and history lists it.
 func containsLastRun(history, other *pb.SiteHistory) bool {
 	return len(other.GetRuns()) > 0 &&

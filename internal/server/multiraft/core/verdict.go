@@ -33,7 +33,8 @@ type agreement struct {
 	lacksServedState bool
 	// hasNewDisk means that this run is the first to record the peer's incarnation.
 	hasNewDisk bool
-	// hasLastSiteRun means that the peer's site history has the last run that this disk has served in.
+	// siteHistory is the last one that the peer has sent. hasLastSiteRun means that it has the last run that this disk has served in.
+	siteHistory    *pb.SiteHistory
 	hasLastSiteRun bool
 }
 
@@ -81,6 +82,7 @@ func (node *Node) checkIdentities(remote *peer, envelope *pb.RaftEnvelope) bool 
 		return false // It has forgotten its peers, and must not agree with any before its own disk is superseded.
 	}
 	if envelope.NeedsVerdict || envelope.Verdict != nil {
+		remote.siteHistory = envelope.SiteHistory
 		remote.hasLastSiteRun = !own.isSiteHistoryCopied && containsLastRun(envelope.SiteHistory, own.siteHistory)
 		if !remote.isOutdated(envelope) && !haveDiverged(own.siteHistory, envelope.SiteHistory) {
 			remote.acceptedRunID = envelope.RunId

@@ -88,3 +88,19 @@ func TestRevertedCopyObeysAPeerThatHasJoinedItsRestore(t *testing.T) {
 		site.requireFounderIncarnation(2, 3)
 	})
 }
+
+func TestLateCopyIgnoresANodeThatMissedTheRestore(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 5, 3)
+		for number := range site.groups {
+			site.moveGroup(number, 1, 2, 3, 4, 5)
+		}
+		site.waitForConvergence()
+		site.serveInRuns([]uint64{1}, 1, 2, 3, 4, 5)
+		site.restoreSite(func() { site.serveInRuns([]uint64{1, 2}, 1, 2, 3, 4, 5) }, 1, 2, 4, 5)
+		site.serveInRuns([]uint64{1, 3}, 1, 2, 5)
+		site.startNodes(3, 4)
+		site.waitForConvergence()
+		site.requireFounderIncarnation(1, 2, 4, 5)
+	})
+}
