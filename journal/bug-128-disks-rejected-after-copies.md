@@ -8,4 +8,9 @@ but only if their witness file is from the current boot. No data is lost: the sc
 
 Another site's record has the same effect without a reboot, if the copies stop between that record and their admission. [Bug 123](bug-123-test-discarded-admitted-copies.md) says why the record must come first.
 
-**Not tried.** A rebooted original could ignore such objections too (`obeysObjection`). But it may have been reverted with its witness file, and records from format 2 do not say which states have served. That needs its own analysis.
+**Tried and removed.** I let each original ignore an objection about states that had not served (`obeysObjection`). The script then passed.
+But I also ran it with three more steps: the objecting node stops, the copies get `site accept-disks`, and they save the file again. On Linux 7.3 the site then served from the originals and lacked that save,
+where it stays suspended without the change. In both runs the originals are untouched, and the third node has recorded only copies that were not admitted, so no rule on these three disks can tell them apart.
+Waiting costs one command, and serving loses a save.
+
+**Not tried.** Limiting that rule to originals that still have their witness files. The same pair of runs exists for those if the copies run on other machines.

@@ -12,3 +12,4 @@ A copy applies this only once it has recorded a run itself, because abandoned di
 
 **Tests.** `TestRevertedCopyObeysAPeerThatHasJoinedItsRestore`, `operator/reverted_node_ignores_running_witness` and `operator/reverted_node_rejects_current_disk` fail without the fix and pass with it, on Linux 7.3.
 With one site, the set-up of the first script lacked the `site accept-disks` for the late copy, which I added.
+The independent tester of operations (a model) found it too; `operator/reverted_former_copy_overrules_current_disk` passes with the fix.
