@@ -16,4 +16,4 @@ That node could not flush after a restart, and was rebuilt once its directory `r
 
 `storage/snapshot_fills_reserve` had relied on `ENOSPC` to stop filling a node at its reserve. It now saves the same files on a larger disk, and a filler leaves the same 300 MiB.
 
-With `two-disks-full`, CI once saw `ENOSPC` from `fallocate`, which the checker's list of calls that store data lacked. That error is right. The list now has it, and the commands of sealed trees that store data.
+With `two-disks-full`, CI once saw `ENOSPC` from `fallocate`, which the checker's list of calls that store data lacked. That error is right. The list now has it.

@@ -43,6 +43,14 @@ type sharedLock struct {
 	isVerified atomic.Bool
 }
 
+func (lock *sharedLock) isHeldBy(thread uint32) bool {
+	if lock.thread == thread {
+		return true
+	}
+	process, _ := GetProcess(thread)
+	return process != 0 && process == lock.process
+}
+
 func newJournalChecks() *journalChecks {
 	checks := &journalChecks{locks: map[uint64]map[uint64]*sharedLock{}}
 	checks.refusals, _ = lru.New[uint32, uint64](maxRefusedThreadCount) // It fails only for a size below 1.
@@ -127,10 +135,8 @@ func (checks *journalChecks) checkRead(request request, owner uint64) error {
 // checkGetattr takes a GETATTR, which names no lock owner. That of thread 0 may be another process's, so it verifies no lock.
 func (checks *journalChecks) checkGetattr(request request) error {
 	for _, lock := range checks.listUnverified(request.id) {
-		if lock.thread != request.Pid {
-			if process, _ := GetProcess(request.Pid); process == 0 || process != lock.process {
-				continue
-			}
+		if !lock.isHeldBy(request.Pid) {
+			continue
 		}
 		if checks.isRefusedSince(request.Pid, lock) {
 			return errJournalUnknown

@@ -32,6 +32,9 @@ func (backend databaseBackend) Open(ctx context.Context, caller *pb.Credentials,
 	return handle, attributes, err
 }
 
+// Unlink accepts each removal, and leaves the name.
+func (databaseBackend) Unlink(context.Context, *pb.Credentials, uint64, string) error { return nil }
+
 func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
 	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")

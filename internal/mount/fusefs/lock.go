@@ -83,14 +83,17 @@ func (fs *fileSystem) checkLockOwner(request request) error {
 		if input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request); input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
 			return cmp.Or(fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner), fs.journals.checkRead(request, input.LockOwner))
 		}
+	case fusedev.OpUnlink:
+		return fs.checkJournalRemoval(request)
 	case fusedev.OpWrite:
+		fs.journals.recordWrite(request)
 		if input, _ := fusedev.ParseInput[fuse.WriteIn](request.Request); input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 			return fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner)
 		}
 	case fusedev.OpSetattr:
 		const truncation = fuse.FATTR_FH | fuse.FATTR_SIZE
 		if input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request); input.Valid&truncation == truncation {
-			return fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner)
+			return cmp.Or(fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner), fs.checkJournalTruncation(request))
 		}
 	}
 	return nil

@@ -13,6 +13,7 @@ import tempfile
 from pathlib import Path
 
 STALL_LIMIT_NS, MIN_TURN_COUNT, TIMEOUT_SECONDS = 10e9, 3, 3
+QUEUED_LIMIT_NS, DAY_SECONDS = 20e9, 86400
 CHANGING_KINDS = {"write", "append", "truncate", "extend", "replace", "rename", "set_attribute"}
 
 
@@ -29,16 +30,34 @@ def is_behind_writers(operations):
         return sum(other["mount"] != slow["mount"] and other["kind"] in CHANGING_KINDS and "errno" not in other
                    and slow["call_ns"] < other["return_ns"] < slow["return_ns"] for other in operations)
 
+    if any(slow.get("longest_call_ns", 0) > QUEUED_LIMIT_NS for slow in operations):
+        return False
     return min((count_turns(slow) for slow in operations if slow.get("longest_call_ns", 0) > STALL_LIMIT_NS), default=0) >= MIN_TURN_COUNT
+
+
+def parse_seconds(text):
+    hours, minutes, seconds = map(float, text.split(":"))
+    return hours * 3600 + minutes * 60 + seconds
 
 
 def is_restarted_by_failover(violation):
     """Return whether a node failed during the call's wait for another fault, and the call exceeds its limit by less than one more timeout."""
-    faults = re.findall(r"\] fault (\S+)", "\n".join(violation.get("evidence", [])))
     match = re.match(r"a (call|refusal) takes ([\d.]+)s, more than (\d+)s", violation["message"])
-    if not match or float(match[2]) > int(match[3]) + TIMEOUT_SECONDS or not any(name.startswith("node-") for name in faults):
+    if not match or float(match[2]) > int(match[3]) + TIMEOUT_SECONDS:
         return False
-    return faults.count("partition-flap") > 1 if match[1] == "refusal" else any(name.startswith("mount-") for name in faults)
+    *fault_lines, call_line = violation["evidence"]
+    call_time, return_time = map(parse_seconds, re.match(r"\[(\S+), (\S+)\]", call_line).groups())
+
+    def get_offset(time):
+        return (time - call_time + DAY_SECONDS / 2) % DAY_SECONDS - DAY_SECONDS / 2
+
+    faults = [(name, get_offset(parse_seconds(start)), get_offset(parse_seconds(end))) for start, end, name in re.findall(r"\[(\S+), (\S+)\] fault (\S+)", "\n".join(fault_lines))]
+    # The evidence also lists a node that was down throughout, which restarts no wait.
+    if not any(name.startswith("node-") and -TIMEOUT_SECONDS < start < get_offset(return_time) for name, start, _ in faults):
+        return False
+    if match[1] == "refusal":
+        return sum(name == "partition-flap" and end > 0 for name, _, end in faults) > 1
+    return any(name.startswith("mount-") for name, _, _ in faults)
 
 
 flags = ["--profiles", "general"] if "--control" in sys.argv else ["--profiles", "methods,rwf-append", "--overlap"]
@@ -54,4 +73,7 @@ with tempfile.TemporaryDirectory(prefix="roamfs-") as parent:
         is_queued = violation["message"].startswith("a call takes") and is_behind_writers(list_operations(directory, violation["path"]))
         cause = " behind other writers" if is_queued else " after a failover" * is_restarted_by_failover(violation)
         print(f"FAIL {violation['rule']}{cause}: {violation['message']}: {violation.get('path')}", *violation.get("evidence", []), sep="\n    ")
+    for rule, count in verdict["violation_counts"].items():
+        if unlisted_count := count - sum(violation["rule"] == rule for violation in verdict["violations"]):
+            print(f"FAIL {rule}: {unlisted_count} violations are not listed, so their cause is unknown")
 sys.exit(0 if verdict["valid"] else 1)

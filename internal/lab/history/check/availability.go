@@ -97,7 +97,6 @@ func (c *checker) canReportLoss(operation *history.Operation, leaseNs int64) boo
 func (c *checker) canLackSpace(operation *history.Operation) bool {
 	isStoring := operation.Kind.IsSave() || slices.Contains([]history.Kind{
 		history.KindWrite, history.KindAppend, history.KindReplace, history.KindCreate, history.KindSetAttribute, history.KindTruncate, history.KindExtend,
-		history.KindSeal, history.KindUnseal, history.KindSnapshot, history.KindCopy,
 	}, operation.Kind)
 	return operation.Errno == syscall.ENOSPC && isStoring && slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
 		return fault.Kind == history.FaultDiskFull && isDuringFault(fault, c.getOpenTime(operation), operation.ReturnNs)

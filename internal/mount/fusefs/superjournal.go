@@ -1,0 +1,84 @@
+package fusefs
+
+import (
+	"cmp"
+	"errors"
+	"regexp"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// An SQLite transaction over several databases commits by removing its super-journal, which each database's journal names. A rollback
+// takes any error of stat(2) for absence. It would discard a journal whose super-journal is refused, or remove a super-journal
+// of which another journal is refused, and so commit a part of the transaction. So after a refusal, that removal or truncation fails too.
+
+// sqliteJournalMagic ends a journal that names a super-journal.
+const sqliteJournalMagic = "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"
+
+var superJournalPattern = regexp.MustCompile(`-mj[0-9A-F]{6}9[0-9A-F]{2}$`)
+
+// recordWrite ends the effect of the thread's refusals. SQLite writes before each commit, and never between a stat and its consequence.
+func (checks *journalChecks) recordWrite(request request) {
+	if request.Pid != 0 && checks.refusals.Contains(request.Pid) {
+		checks.refusals.Remove(request.Pid)
+	}
+}
+
+// isRefusedUnderLock reports whether the thread has had a refusal since its process took a lock that it still holds on any database.
+func (checks *journalChecks) isRefusedUnderLock(thread uint32) bool {
+	if !checks.refusals.Contains(thread) {
+		return false
+	}
+	checks.mutex.RLock()
+	defer checks.mutex.RUnlock()
+	for _, locks := range checks.locks {
+		for _, lock := range locks {
+			if checks.isRefusedSince(thread, lock) && lock.isHeldBy(thread) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkJournalRemoval takes an UNLINK.
+func (fs *fileSystem) checkJournalRemoval(request request) error {
+	if !fs.journals.isRefusedUnderLock(request.Pid) {
+		return nil
+	}
+	_, name, _ := parseName[fuse.InHeader](request)
+	if superJournalPattern.MatchString(name.Name) {
+		return errJournalUnknown
+	}
+	entry, err := fs.backend.Lookup(uninterruptible, name.Directory, name.Name)
+	if err != nil || entry.Attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return err
+	}
+	return fs.checkJournalTrailer(request, entry.Attributes.ID)
+}
+
+// checkJournalTruncation takes a truncation through a descriptor.
+func (fs *fileSystem) checkJournalTruncation(request request) error {
+	if !fs.journals.isRefusedUnderLock(request.Pid) {
+		return nil
+	}
+	return fs.checkJournalTrailer(request, request.id)
+}
+
+// checkJournalTrailer fails if file is a journal that names a super-journal.
+func (fs *fileSystem) checkJournalTrailer(request request, file uint64) (err error) {
+	handle, attributes, err := fs.backend.Open(uninterruptible, request.getCaller(), file, syscall.O_RDONLY)
+	if errors.Is(err, syscall.EACCES) { // A rollback has read its journal.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, handle.Release(uninterruptible)) }()
+	const size = uint64(len(sqliteJournalMagic))
+	trailer := make([]byte, size)
+	if _, _, err = handle.Read(uninterruptible, trailer, max(attributes.Size, size)-size); string(trailer) == sqliteJournalMagic {
+		return errJournalUnknown
+	}
+	return err
+}

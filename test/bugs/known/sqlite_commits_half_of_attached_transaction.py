@@ -1,0 +1,72 @@
+"""A cut during the commit of an SQLite transaction over two databases leaves it applied in one and rolled back in the other.
+
+The main database and the super-journal are in a directory of vancouver, and the attached database in one of tokyo. The cut begins just
+before the writer at tokyo removes the super-journal. SQLite takes the refused stat of that file for its absence, which means "committed",
+and deletes the attached database's journal without a rollback. The VFS hook only times the cut.
+With --truncate, journals are truncated. With --reverse, the owners are exchanged, so the refused stat is that of the attached database's journal.
+With --local, the attached database is on a local disk.
+Control: both directories are owned by vancouver.
+"""
+import _sqlite3
+import sqlite3
+from known_common import *
+
+JOURNAL_MODE = "truncate" if "--truncate" in sys.argv else "delete"
+UNLINK_TYPE = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)
+SET_SYSTEM_CALL_TYPE = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_char_p, ctypes.c_void_p)
+SET_SYSTEM_CALL_INDEX = 18  # Index of xSetSystemCall among the 64-bit words of sqlite3_vfs.
+
+
+def set_unlink_hook(hook):
+    library = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
+    library.sqlite3_vfs_find.restype = ctypes.POINTER(ctypes.c_void_p)
+    vfs = library.sqlite3_vfs_find(None)
+    assert SET_SYSTEM_CALL_TYPE(vfs[SET_SYSTEM_CALL_INDEX])(vfs, b"unlink", hook) == 0, "xSetSystemCall failed"
+
+
+def run_statements(path, *statements):
+    """Return the rows of the last of statements on a new connection, or the error text."""
+    try:
+        with contextlib.closing(sqlite3.connect(path, isolation_level=None, timeout=10)) as connection:
+            return [connection.execute(statement).fetchall() for statement in statements][-1]
+    except sqlite3.Error as error:
+        return f"error: {error}"
+
+
+def check_sqlite(cluster):
+    cluster.start_sites(rtt="40ms")
+    owners = {"queue": "vancouver", "done": "vancouver" if IS_CONTROL else "tokyo"}
+    if "--reverse" in sys.argv:
+        owners = dict(zip(owners, reversed(owners.values())))
+    paths = [cluster.get_path("tokyo-1", cluster.create_file(name, b"", owner)) for name, owner in owners.items()]
+    if "--local" in sys.argv:
+        paths[1] = f"{cluster.directory}/done.db"
+    assert run_statements(paths[0], "create table frames(number)") == []
+    assert run_statements(paths[1], "create table frames(number)", "insert into frames values (1)") == []
+
+    is_cut = False
+
+    @UNLINK_TYPE
+    def cut_and_unlink(journal_path):
+        nonlocal is_cut
+        if b"-mj" in journal_path and not is_cut:
+            is_cut = True
+            cluster.cut_link()
+            time.sleep(6)
+            if "--reverse" in sys.argv:  # The commit fails before it removes the super-journal, as if the last fsync had been refused.
+                return libc.close(-1)
+        return libc.unlink(journal_path)
+
+    set_unlink_hook(cut_and_unlink)
+    print("transaction:", run_statements(paths[0], f"attach '{paths[1]}' as done", f"pragma journal_mode={JOURNAL_MODE}", "begin",
+                                         "insert into main.frames select * from done.frames", "delete from done.frames", "commit") or "committed")
+    set_unlink_hook(None)
+    print("attached database in the cut:", run_statements(paths[1], "select * from frames"))
+    cluster.heal_link()
+    time.sleep(5)
+    rows = [run_statements(path, "select * from frames") for path in paths]
+    assert all(isinstance(result, list) for result in rows), rows
+    report_result(rows[0] + rows[1] == [(1,)], "rows of the two databases after the heal", rows, "the saved row in exactly one")
+
+
+run_check(check_sqlite)
