@@ -97,6 +97,7 @@ type AdminRequest struct {
 	//	*AdminRequest_ReportHistory
 	//	*AdminRequest_RecoverShard
 	//	*AdminRequest_AcceptDisks
+	//	*AdminRequest_ConfirmRemoval
 	//	*AdminRequest_ReportTraffic
 	//	*AdminRequest_SummarizeTraffic
 	Kind          isAdminRequest_Kind `protobuf_oneof:"kind"`
@@ -227,6 +228,15 @@ func (x *AdminRequest) GetAcceptDisks() bool {
 	return false
 }
 
+func (x *AdminRequest) GetConfirmRemoval() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_ConfirmRemoval); ok {
+			return x.ConfirmRemoval
+		}
+	}
+	return 0
+}
+
 func (x *AdminRequest) GetReportTraffic() *TrafficReport {
 	if x != nil {
 		if x, ok := x.Kind.(*AdminRequest_ReportTraffic); ok {
@@ -284,6 +294,11 @@ type AdminRequest_AcceptDisks struct {
 	AcceptDisks bool `protobuf:"varint,18,opt,name=accept_disks,json=acceptDisks,proto3,oneof"`
 }
 
+type AdminRequest_ConfirmRemoval struct {
+	// confirm_removal asks the leader of the site map for AdminResponse.is_caller_removed and history, on behalf of this site number.
+	ConfirmRemoval uint32 `protobuf:"varint,19,opt,name=confirm_removal,json=confirmRemoval,proto3,oneof"`
+}
+
 type AdminRequest_ReportTraffic struct {
 	// report_traffic replaces the previous report of its mount at the leader of the site map.
 	ReportTraffic *TrafficReport `protobuf:"bytes,30,opt,name=report_traffic,json=reportTraffic,proto3,oneof"`
@@ -309,6 +324,8 @@ func (*AdminRequest_ReportHistory) isAdminRequest_Kind() {}
 func (*AdminRequest_RecoverShard) isAdminRequest_Kind() {}
 
 func (*AdminRequest_AcceptDisks) isAdminRequest_Kind() {}
+
+func (*AdminRequest_ConfirmRemoval) isAdminRequest_Kind() {}
 
 func (*AdminRequest_ReportTraffic) isAdminRequest_Kind() {}
 
@@ -382,11 +399,13 @@ type AdminResponse struct {
 	RecordedPosition *SitePosition  `protobuf:"bytes,16,opt,name=recorded_position,json=recordedPosition,proto3" json:"recorded_position,omitempty"`
 	Recovery         *RecoveryReply `protobuf:"bytes,17,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// is_caller_removed is the only answer to a certificate of a removed site.
-	IsCallerRemoved bool            `protobuf:"varint,18,opt,name=is_caller_removed,json=isCallerRemoved,proto3" json:"is_caller_removed,omitempty"`
-	TrafficByPath   []*TrafficShare `protobuf:"bytes,30,rep,name=traffic_by_path,json=trafficByPath,proto3" json:"traffic_by_path,omitempty"`
-	TrafficByMount  []*TrafficShare `protobuf:"bytes,31,rep,name=traffic_by_mount,json=trafficByMount,proto3" json:"traffic_by_mount,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	IsCallerRemoved bool `protobuf:"varint,18,opt,name=is_caller_removed,json=isCallerRemoved,proto3" json:"is_caller_removed,omitempty"`
+	// history is that of the site which has removed the caller. It was committed after the request.
+	History        *SiteHistory    `protobuf:"bytes,19,opt,name=history,proto3" json:"history,omitempty"`
+	TrafficByPath  []*TrafficShare `protobuf:"bytes,30,rep,name=traffic_by_path,json=trafficByPath,proto3" json:"traffic_by_path,omitempty"`
+	TrafficByMount []*TrafficShare `protobuf:"bytes,31,rep,name=traffic_by_mount,json=trafficByMount,proto3" json:"traffic_by_mount,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
@@ -487,6 +506,13 @@ func (x *AdminResponse) GetIsCallerRemoved() bool {
 		return x.IsCallerRemoved
 	}
 	return false
+}
+
+func (x *AdminResponse) GetHistory() *SiteHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 func (x *AdminResponse) GetTrafficByPath() []*TrafficShare {
@@ -1217,7 +1243,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x06roamfs\x1a\n" +
-	"fsck.proto\x1a\fhealth.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xda\x04\n" +
+	"fsck.proto\x1a\fhealth.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\x85\x05\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12*\n" +
@@ -1229,13 +1255,14 @@ const file_admin_proto_rawDesc = "" +
 	"\fdigest_shard\x18\a \x01(\rH\x00R\vdigestShard\x12;\n" +
 	"\x0ereport_history\x18\x10 \x01(\v2\x12.roamfs.SiteReportH\x00R\rreportHistory\x12<\n" +
 	"\rrecover_shard\x18\x11 \x01(\v2\x15.roamfs.ShardRecoveryH\x00R\frecoverShard\x12#\n" +
-	"\faccept_disks\x18\x12 \x01(\bH\x00R\vacceptDisks\x12>\n" +
+	"\faccept_disks\x18\x12 \x01(\bH\x00R\vacceptDisks\x12)\n" +
+	"\x0fconfirm_removal\x18\x13 \x01(\rH\x00R\x0econfirmRemoval\x12>\n" +
 	"\x0ereport_traffic\x18\x1e \x01(\v2\x15.roamfs.TrafficReportH\x00R\rreportTraffic\x12-\n" +
 	"\x11summarize_traffic\x18\x1f \x01(\bH\x00R\x10summarizeTrafficB\x06\n" +
 	"\x04kind\"P\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
-	"\arecover\x18\x02 \x01(\v2\x0f.roamfs.RecoverR\arecover\"\xe2\x04\n" +
+	"\arecover\x18\x02 \x01(\v2\x0f.roamfs.RecoverR\arecover\"\x91\x05\n" +
 	"\rAdminResponse\x12,\n" +
 	"\bcapacity\x18\x01 \x01(\v2\x10.roamfs.CapacityR\bcapacity\x12!\n" +
 	"\x03map\x18\x02 \x01(\v2\x0f.roamfs.SiteMapR\x03map\x12(\n" +
@@ -1246,7 +1273,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\x12A\n" +
 	"\x11recorded_position\x18\x10 \x01(\v2\x14.roamfs.SitePositionR\x10recordedPosition\x121\n" +
 	"\brecovery\x18\x11 \x01(\v2\x15.roamfs.RecoveryReplyR\brecovery\x12*\n" +
-	"\x11is_caller_removed\x18\x12 \x01(\bR\x0fisCallerRemoved\x12<\n" +
+	"\x11is_caller_removed\x18\x12 \x01(\bR\x0fisCallerRemoved\x12-\n" +
+	"\ahistory\x18\x13 \x01(\v2\x13.roamfs.SiteHistoryR\ahistory\x12<\n" +
 	"\x0ftraffic_by_path\x18\x1e \x03(\v2\x14.roamfs.TrafficShareR\rtrafficByPath\x12>\n" +
 	"\x10traffic_by_mount\x18\x1f \x03(\v2\x14.roamfs.TrafficShareR\x0etrafficByMount\"r\n" +
 	"\rTrafficReport\x12\x14\n" +
@@ -1369,7 +1397,8 @@ var file_admin_proto_goTypes = []any{
 	(*FsckDigest)(nil),        // 21: roamfs.FsckDigest
 	(*SitePosition)(nil),      // 22: roamfs.SitePosition
 	(*RecoveryReply)(nil),     // 23: roamfs.RecoveryReply
-	(*Degradation)(nil),       // 24: roamfs.Degradation
+	(*SiteHistory)(nil),       // 24: roamfs.SiteHistory
+	(*Degradation)(nil),       // 25: roamfs.Degradation
 }
 var file_admin_proto_depIdxs = []int32{
 	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
@@ -1388,21 +1417,22 @@ var file_admin_proto_depIdxs = []int32{
 	21, // 13: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
 	22, // 14: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
 	23, // 15: roamfs.AdminResponse.recovery:type_name -> roamfs.RecoveryReply
-	5,  // 16: roamfs.AdminResponse.traffic_by_path:type_name -> roamfs.TrafficShare
-	5,  // 17: roamfs.AdminResponse.traffic_by_mount:type_name -> roamfs.TrafficShare
-	5,  // 18: roamfs.TrafficReport.shares:type_name -> roamfs.TrafficShare
-	17, // 19: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
-	8,  // 20: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
-	11, // 21: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
-	7,  // 22: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
-	24, // 23: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
-	10, // 24: roamfs.NodeStatus.mobility:type_name -> roamfs.MobilityCounters
-	9,  // 25: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	24, // 16: roamfs.AdminResponse.history:type_name -> roamfs.SiteHistory
+	5,  // 17: roamfs.AdminResponse.traffic_by_path:type_name -> roamfs.TrafficShare
+	5,  // 18: roamfs.AdminResponse.traffic_by_mount:type_name -> roamfs.TrafficShare
+	5,  // 19: roamfs.TrafficReport.shares:type_name -> roamfs.TrafficShare
+	17, // 20: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
+	8,  // 21: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
+	11, // 22: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
+	7,  // 23: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
+	25, // 24: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
+	10, // 25: roamfs.NodeStatus.mobility:type_name -> roamfs.MobilityCounters
+	9,  // 26: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1423,6 +1453,7 @@ func file_admin_proto_init() {
 		(*AdminRequest_ReportHistory)(nil),
 		(*AdminRequest_RecoverShard)(nil),
 		(*AdminRequest_AcceptDisks)(nil),
+		(*AdminRequest_ConfirmRemoval)(nil),
 		(*AdminRequest_ReportTraffic)(nil),
 		(*AdminRequest_SummarizeTraffic)(nil),
 	}

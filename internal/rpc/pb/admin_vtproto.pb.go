@@ -114,6 +114,15 @@ func (m *AdminRequest_AcceptDisks) CloneVT() isAdminRequest_Kind {
 	return r
 }
 
+func (m *AdminRequest_ConfirmRemoval) CloneVT() isAdminRequest_Kind {
+	if m == nil {
+		return (*AdminRequest_ConfirmRemoval)(nil)
+	}
+	r := new(AdminRequest_ConfirmRemoval)
+	r.ConfirmRemoval = m.ConfirmRemoval
+	return r
+}
+
 func (m *AdminRequest_ReportTraffic) CloneVT() isAdminRequest_Kind {
 	if m == nil {
 		return (*AdminRequest_ReportTraffic)(nil)
@@ -163,6 +172,7 @@ func (m *AdminResponse) CloneVT() *AdminResponse {
 	r.RecordedPosition = m.RecordedPosition.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
 	r.IsCallerRemoved = m.IsCallerRemoved
+	r.History = m.History.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -662,6 +672,20 @@ func (m *AdminRequest_AcceptDisks) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	dAtA[i] = 0x90
 	return len(dAtA) - i, nil
 }
+func (m *AdminRequest_ConfirmRemoval) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AdminRequest_ConfirmRemoval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmRemoval))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0x98
+	return len(dAtA) - i, nil
+}
 func (m *AdminRequest_ReportTraffic) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -813,6 +837,18 @@ func (m *AdminResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
+	}
+	if m.History != nil {
+		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.IsCallerRemoved {
 		i--
@@ -1759,6 +1795,15 @@ func (m *AdminRequest_AcceptDisks) SizeVT() (n int) {
 	n += 3
 	return n
 }
+func (m *AdminRequest_ConfirmRemoval) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmRemoval))
+	return n
+}
 func (m *AdminRequest_ReportTraffic) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1846,6 +1891,10 @@ func (m *AdminResponse) SizeVT() (n int) {
 	}
 	if m.IsCallerRemoved {
 		n += 3
+	}
+	if m.History != nil {
+		l = m.History.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.TrafficByPath) > 0 {
 		for _, e := range m.TrafficByPath {
@@ -2478,6 +2527,26 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &AdminRequest_AcceptDisks{AcceptDisks: b}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmRemoval", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &AdminRequest_ConfirmRemoval{ConfirmRemoval: v}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportTraffic", wireType)
@@ -3021,6 +3090,42 @@ func (m *AdminResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCallerRemoved = bool(v != 0)
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.History == nil {
+				m.History = &SiteHistory{}
+			}
+			if err := m.History.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TrafficByPath", wireType)
@@ -5436,6 +5541,26 @@ func (m *AdminRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &AdminRequest_AcceptDisks{AcceptDisks: b}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmRemoval", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &AdminRequest_ConfirmRemoval{ConfirmRemoval: v}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportTraffic", wireType)
@@ -5979,6 +6104,42 @@ func (m *AdminResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsCallerRemoved = bool(v != 0)
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.History == nil {
+				m.History = &SiteHistory{}
+			}
+			if err := m.History.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TrafficByPath", wireType)

@@ -117,6 +117,8 @@ func (node *Node) serveAdminRequest(ctx context.Context, request *pb.AdminReques
 		return node.inspectLocally(ctx, kind.InspectExtents)
 	case *pb.AdminRequest_RecoverShard:
 		return node.recoverShard(ctx, kind.RecoverShard)
+	case *pb.AdminRequest_ConfirmRemoval:
+		return node.confirmRemoval(ctx, kind.ConfirmRemoval)
 	case *pb.AdminRequest_AcceptDisks:
 		node.admission.acceptDisk()
 		return &pb.AdminResponse{}, nil

@@ -155,14 +155,13 @@ func (announcer *announcer) addSubscriber(conn *transport.Conn) {
 // receiveUpdate handles the update of another node.
 func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) error {
 	sender, siteMap := conn.GetPeerIdentity().Node, announcer.node.watcher.GetMap()
-	if slices.Contains(siteMap.RemovedNodes, sender) {
-		// Nobody dials a removed node, so only this reply tells it to exit.
-		conn.Send(transport.ServiceSiteMap, state.Encode(&pb.SiteUpdate{MapVersion: siteMap.Version, Map: siteMap, IsServing: announcer.node.identity.Load().IsServing}))
-		return nil
-	}
 	update := &pb.SiteUpdate{}
 	if err := update.UnmarshalVT(payload); err != nil {
 		return err
+	}
+	if slices.Contains(siteMap.RemovedNodes, sender) && !slices.Contains(announcer.node.identity.Load().LeadingNodes, sender) {
+		announcer.answerRemovedNode(conn, update, siteMap)
+		return nil
 	}
 	update.Node = sender
 	announcer.node.lan.shareConn(conn)
@@ -176,12 +175,28 @@ func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) 
 		record.heardAt = clock.Now()
 	}
 	announcer.peers[sender], announcer.peerVersions[sender] = record, update.MapVersion
+	if slices.Contains(update.Map.GetRemovedNodes(), announcer.node.number) {
+		announcer.peerVersions[sender] = 0 // It sends this node no updates, so it could not ask for the map of its renewal.
+	}
 	announcer.mutex.Unlock()
 	announcer.applyUpdate(record)
 	if update.MapVersion < siteMap.Version && sharesMap(announcer.node.identity.Load()) {
 		announcer.updateNode(sender)
 	}
 	return nil
+}
+
+// answerRemovedNode tells the sender of update to exit, because nobody dials a removed node. If that serves in another
+// history, this node may have missed the restore that undid the removal, which only a verdict can show.
+func (announcer *announcer) answerRemovedNode(conn *transport.Conn, update *pb.SiteUpdate, siteMap *pb.SiteMap) {
+	node, identity := announcer.node, announcer.node.identity.Load()
+	if sharesMap(identity) && identity.IsServing {
+		conn.Send(transport.ServiceSiteMap, state.Encode(&pb.SiteUpdate{MapVersion: siteMap.Version, Map: siteMap, IsServing: true, History: node.admission.history.Load()}))
+	}
+	if update.IsServing && !node.host.SharesSiteHistory(update.History) {
+		node.lan.shareConn(conn)
+		node.host.RequestVerdict(conn.GetPeerIdentity().Node)
+	}
 }
 
 // applyUpdate keeps the site map, the admission and the leaders of one history from reaching the nodes of another.
@@ -205,7 +220,8 @@ func (announcer *announcer) applyUpdate(peer peerRecord) {
 	case update.IsServing && slices.Contains(identity.LeadingNodes, update.Node):
 		node.offerServingMap(update)
 	case update.IsServing && slices.Contains(update.Map.GetRemovedNodes(), node.number):
-		node.offerMap(update.Map)
+		node.exitAfterRemoval(update)
+		fallthrough
 	case !update.IsServing || identity.VerifiedRunID != 0:
 		update = &pb.SiteUpdate{Node: update.Node, ProcessId: update.ProcessId, Sequence: update.Sequence, Degradation: update.Degradation}
 	}

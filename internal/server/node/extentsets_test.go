@@ -218,3 +218,25 @@ func TestDrainThatCannotFinishFails(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainToAFullSuccessorFails(t *testing.T) {
+	t.Parallel()
+	capacityBytes := int64(1)
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 1, ConfigureNode: func(_ uint32, config *node.Config) {
+		if config.Credentials.GetIdentity().Node == 4 {
+			config.CapacityBytes = capacityBytes
+		}
+	}})
+	waitUntilFullyReplicated(t, c, len(newTestMount(c, 1).saveFiles(t, 3)))
+	requireNoError(t, c.Admin.AddNode(t.Context(), c.GetConfig(0).GetSite(1), c.DeclareNode(1, true)))
+	c.StartNode(4)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if err := c.Admin.DrainNode(ctx, 1, 1, func(int) {}); err == nil || !strings.Contains(err.Error(), `successor "site1-4"`) {
+		t.Fatalf("the drain has ended with %v, expected an error that names the full node", err)
+	}
+	c.StopNode(4)
+	capacityBytes = 1 << 30
+	c.StartNode(4)
+	requireNoError(t, c.Admin.DrainNode(ctx, 1, 1, func(int) {}))
+}

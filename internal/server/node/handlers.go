@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
@@ -38,8 +37,8 @@ func (node *Node) registerHandlers() {
 	node.endpoint.HandleCalls(transport.ServiceExtent, pki.RoleNode|pki.RoleMount, node.serveExtentCall)
 	node.endpoint.HandleCalls(transport.ServiceAdmin, pki.AllRoles, func(ctx context.Context, conn *transport.Conn, request []byte) (transport.Payload, error) {
 		if conn.GetPeerIdentity().Role != pki.RoleAdmin {
-			if node.isSiteRemoved(conn.GetPeerIdentity().Site) {
-				return transport.NewPayload(state.Encode(&pb.AdminResponse{IsCallerRemoved: true})), nil
+			if site := conn.GetPeerIdentity().Site; node.isSiteRemoved(site) {
+				return node.answerRemovedSite(ctx, site)
 			}
 			if err := node.checkSameSite(conn); err != nil {
 				return transport.Payload{}, err

@@ -56,7 +56,7 @@ func (replica *mapReplica) runHistory(ctx context.Context, term uint64) {
 		if err != nil {
 			return
 		}
-		node.admission.mergeState(&pb.SiteAdmission{ObjectingSites: history.ObjectingSites})
+		node.admission.mergeState(&pb.SiteAdmission{ObjectingSites: history.ObjectingSites, LastingObjections: history.ObjectingSites})
 		if node.admission.isOutdated() {
 			run.storeObjections(ctx)
 			return

@@ -25,14 +25,24 @@ func (node *Node) serveQuery(ctx context.Context, query pb.AdminQuery) (*pb.Admi
 	case pb.AdminQuery_ADMIN_QUERY_CAPACITY:
 		return &pb.AdminResponse{Capacity: node.getSiteCapacity()}, nil
 	case pb.AdminQuery_ADMIN_QUERY_SITE_MAP:
-		return &pb.AdminResponse{Map: node.watcher.GetMap()}, nil
+		return &pb.AdminResponse{Map: node.getReportedMap()}, nil
 	case pb.AdminQuery_ADMIN_QUERY_NODE_STATUS:
-		return &pb.AdminResponse{Map: node.watcher.GetMap(), Nodes: []*pb.NodeStatus{node.getStatus(ctx)}}, nil
+		return &pb.AdminResponse{Map: node.getReportedMap(), Nodes: []*pb.NodeStatus{node.getStatus(ctx)}}, nil
 	case pb.AdminQuery_ADMIN_QUERY_SITE_STATUS:
 		return node.getSiteStatus(ctx), nil
 	default:
 		return nil, fmt.Errorf("this node does not know the admin query %v", query)
 	}
+}
+
+// getReportedMap omits the removed sites unless the node serves. It may have missed a restore, and a command completes each removal that it learns of.
+func (node *Node) getReportedMap() *pb.SiteMap {
+	siteMap := node.watcher.GetMap()
+	if identity := node.host.GetIdentityStatus(); siteMap.RemovedSites != 0 && (!identity.IsServing || identity.NeedsRenewal) {
+		siteMap = siteMap.CloneVT()
+		siteMap.RemovedSites = 0
+	}
+	return siteMap
 }
 
 func (node *Node) getCapacity() *pb.Capacity {
@@ -56,7 +66,7 @@ func (node *Node) getSiteCapacity() *pb.Capacity {
 // getSiteStatus takes the newest map of the nodes that lead a group, because this node's disk may be empty or outdated.
 // Without a leader, any stored map replaces the initial one, which lacks the added nodes.
 func (node *Node) getSiteStatus(ctx context.Context) *pb.AdminResponse {
-	siteMap, responses := node.watcher.GetMap(), map[uint32]*pb.AdminResponse{}
+	siteMap, responses := node.getReportedMap(), map[uint32]*pb.AdminResponse{}
 	node.addNodeStatuses(ctx, siteMap, responses)
 	var leaderMap *pb.SiteMap
 	isInitial := siteMap.Version == 0

@@ -15,8 +15,12 @@ func (admission *siteAdmission) describeSuspension() (cause string, needsAdminis
 		return "", false
 	}
 	siteName := node.getSiteName(node.site)
-	if state.ObjectingSites&(1<<node.site) != 0 {
+	if state.LastingObjections&(1<<node.site) != 0 {
 		return siteName + " was removed from the cluster: it can return only as a new site, with empty disks", true
+	}
+	if state.ObjectingSites&(1<<node.site) != 0 {
+		return fmt.Sprintf("%s was removed from the cluster by a site with another history. "+
+			"If nodes of that site have missed a restore, start its restored nodes, then stop all nodes of %[1]s and start them again", siteName), true
 	}
 	for _, site := range node.listOtherSites() {
 		if state.ObjectingSites&(1<<site) != 0 {

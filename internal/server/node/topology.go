@@ -96,7 +96,7 @@ func (node *Node) runMaintenance(ctx context.Context) {
 
 func (node *Node) adoptOfferedMap() error {
 	// Until its renewal, the node's replica and its agreed peers still offer maps of the history that it leaves.
-	if node.hasServingMap.Load() && !slices.Contains(node.offeredMap.Load().GetRemovedNodes(), node.number) {
+	if node.hasServingMap.Load() {
 		node.offeredMap.Store(nil)
 	}
 	if !node.identity.Load().NeedsRenewal {
@@ -138,9 +138,21 @@ func (node *Node) adoptMap(siteMap *pb.SiteMap, isOtherHistory bool) error {
 	return nil
 }
 
+// exitAfterRemoval handles the update of a serving peer that does not agree with this node, and whose map has removed it. That peer may have
+// missed a restore. So its history must continue this disk's, and its map is not stored.
+func (node *Node) exitAfterRemoval(update *pb.SiteUpdate) {
+	if node.host.SharesSiteHistory(update.History) {
+		node.reportFailure(fmt.Errorf("%w, according to %s", newRemovalError(node.clusterFile, node.number), node.formatNodeNames(update.Node)))
+	}
+}
+
+func newRemovalError(config *cluster.Config, number uint32) error {
+	return fmt.Errorf("node number %d was removed from cluster %q", number, config.Name)
+}
+
 func checkMembership(config *cluster.Config, number uint32) error {
 	if member, _ := config.GetNode(number); member == nil {
-		return fmt.Errorf("node number %d was removed from cluster %q", number, config.Name)
+		return newRemovalError(config, number)
 	}
 	return nil
 }

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
@@ -15,6 +17,8 @@ import (
 const (
 	changeTimeout = 15 * time.Second
 	pollInterval  = 250 * time.Millisecond
+	// fullSuccessorTimeout is how long a drain waits without progress for a node that lacks space.
+	fullSuccessorTimeout = 20 * time.Second
 )
 
 func (client *Client) changeMembership(ctx context.Context, site uint32, change *pb.MembershipChange) error {
@@ -67,18 +71,25 @@ func (client *Client) AnnounceSite(ctx context.Context, receiver uint32, site *c
 }
 
 // DrainNode moves all replicas off node and returns when it has none. It calls reportProgress with
-// each new count. The site continues if ctx ends, or once it has enough active nodes again.
+// each new count. The site continues if ctx ends, or once it has enough active nodes and space again.
 func (client *Client) DrainNode(ctx context.Context, site, node uint32, reportProgress func(replicaCount int)) error {
 	if err := client.changeMembership(ctx, site, &pb.MembershipChange{DrainedNode: node}); err != nil {
 		return err
 	}
 	var drainVersion uint64
+	var spaceDeadline time.Time
 	for previousCount := -1; ; time.Sleep(pollInterval) {
 		status, err := client.waitForLeaders(ctx, site)
 		if err != nil {
 			return err
 		}
 		replicaCount := status.GetNode(node).ReplicaCount
+		if successor := findFullSuccessor(status, node); successor == nil || replicaCount != previousCount {
+			spaceDeadline = time.Now().Add(fullSuccessorTimeout)
+		} else if time.Now().After(spaceDeadline) {
+			return fmt.Errorf("the drain of %q waits, because its successor %q has only %d bytes available: free space there, and repeat the command",
+				client.GetNodeName(node), successor.Name, successor.AvailableBytes)
+		}
 		if replicaCount != previousCount {
 			reportProgress(replicaCount)
 			previousCount = replicaCount
@@ -96,6 +107,17 @@ func (client *Client) DrainNode(ctx context.Context, site, node uint32, reportPr
 			return fmt.Errorf("the drain of %q was cancelled", client.GetNodeName(node))
 		}
 	}
+}
+
+// findFullSuccessor returns a learner that replaces the node number and lacks the space for the longest extent, or nil.
+func findFullSuccessor(status SiteStatus, number uint32) *NodeStatus {
+	for _, set := range slices.Concat(status.Map.GetShards(), status.Map.GetExtentSets()) {
+		// A node that has not answered has no capacity.
+		if learner := status.GetNode(set.Learner); set.ReplacedVoter == number && learner.CapacityBytes > 0 && learner.AvailableBytes <= fragment.MaxExtentLength {
+			return &learner
+		}
+	}
+	return nil
 }
 
 // CancelDrain makes node eligible for replicas again.

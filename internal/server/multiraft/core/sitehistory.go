@@ -47,3 +47,9 @@ func getLastRunStart(history *pb.SiteHistory) *pb.SitePosition {
 	run := history.Runs[len(history.Runs)-1]
 	return &pb.SitePosition{Run: run.Id, Tick: run.FirstTick}
 }
+
+// SharesSiteHistory reports whether history has a run, and has not diverged from the one that this disk has served in.
+func (node *Node) SharesSiteHistory(history *pb.SiteHistory) (isShared bool) {
+	node.runStep(func() { isShared = len(history.GetRuns()) > 0 && !haveDiverged(node.identity.siteHistory, history) })
+	return isShared
+}
