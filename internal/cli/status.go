@@ -111,6 +111,12 @@ func formatShardHealth(site admin.SiteStatus) string {
 	if count := len(site.ShardsCopyingExtents); count > 0 {
 		health += fmt.Sprintf(", %d copying file data", count)
 	}
+	for _, node := range site.Nodes {
+		// While all shards have leaders, such a node is rebuilt without an administrator.
+		if node.Suspension != "" && len(site.LeaderlessShards) > 0 {
+			return health + ": " + node.Suspension
+		}
+	}
 	return health
 }
 

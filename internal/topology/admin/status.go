@@ -59,6 +59,8 @@ type NodeStatus struct {
 	// State is "up", "degraded", "down", or "starting" until the node's peers have confirmed its disk.
 	State string `json:"state"`
 	Error string `json:"error,omitempty"`
+	// Suspension is why the node serves nothing, if that needs an administrator.
+	Suspension string `json:"suspension,omitempty"`
 	// Degradation is set while the node is too slow for its roles or cannot write its state. For a node
 	// that is down, it is the last one that the node announced.
 	Degradation *Degradation `json:"degraded,omitempty"`
@@ -258,6 +260,9 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, site *pb.AdminResponse,
 		Membership: strings.ToLower(strings.TrimPrefix(membership, "SITE_NODE_STATE_")), LeaderCount: len(node.Leaders),
 		MountCount: node.MountCount, ExtentBytes: node.ExtentBytes, CacheBytes: node.CacheBytes, RequestCount: node.RequestCount,
 		CapacityBytes: node.Capacity.GetTotalBytes(), AvailableBytes: node.Capacity.GetAvailableBytes(),
+	}
+	if node.IsOutdated {
+		status.Suspension = node.Suspension
 	}
 	if degradation := node.Degradation; degradation != nil {
 		status.Degradation = &Degradation{Cause: health.FormatCause(degradation.Cause), Detail: health.FormatDegradation(degradation)}
