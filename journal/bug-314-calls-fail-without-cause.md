@@ -15,3 +15,9 @@
 | `pwrite` gives `EINTR`, or io_uring `EAGAIN` | It may be an overtaken `RWF_APPEND`. | Not fixed; see bug 305. | |
 | `SEEK_END` fails after `umount -l` | The mount looks up names through its mount point. | Fixed for a mount by root: it uses a clone from `open_tree`. That keeps the connection alive, so it is closed 50 ms after the last file. A descriptor of the root itself would make `umount` fail after a `close`, whose RELEASE is asynchronous. Without that clone, the mount walks up from the working directory of any process in it. The error remains if there is neither: a file leads to no directory, and without root only a descriptor, which makes the mount busy, outlasts the unmount. | `TestSeekToTheEndFollowsARemoteChangeAfterALazyUnmount`, `TestSeekToTheEndWorksOnAFileThatWasOpenedAfterALazyUnmount` |
 | A killed mount may not exit | | Not tried. | |
+
+## A page fault was still refused after a heal
+
+**Found by** the fixer of 339: under load, `page_fault_refused_after_heal.py` failed 3 of 8 runs (Linux 7.3.0-fc-v892). A trace showed that the fault counted as a repetition, since the successful `pread` had left no lease.
+
+**Fix.** A direct read of the same thread ends the series. It costs each such read one lock, which was not measured. Without such a read or a lease, up to two further faults can still be refused.

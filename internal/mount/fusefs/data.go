@@ -35,6 +35,7 @@ func (fs *fileSystem) readFile(request request) error {
 	file := fs.files.getState(input.Fh)
 	handle, buffer := file.handle, request.NewOutputBuffer(int(input.Size))
 	if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // Only direct reads have an owner.
+		fs.cache.ForgetRefusal(request.id, request.Pid)
 		return fs.readDirectly(request, input, file, buffer)
 	}
 	var err error

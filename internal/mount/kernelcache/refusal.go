@@ -48,3 +48,12 @@ func (pages *pageState) recordRefusal(current *fill, thread uint32, err error) {
 	}
 	pages.refused = &refusedFill{current.byteRange, thread, count, getNow(), err}
 }
+
+// ForgetRefusal precedes a direct read of thread, which shows that its page fault has ended. That read can succeed without a lease.
+func (cache *Cache) ForgetRefusal(file uint64, thread uint32) {
+	cache.updateNode(file, func(node *node) {
+		if refused := node.pages.refused; refused != nil && refused.thread == thread {
+			node.pages.refused = nil
+		}
+	})
+}
