@@ -167,6 +167,10 @@ static int roamfs_fstat(vfs_handle_struct *handle, files_struct *fsp, SMB_STRUCT
 
 	if (result == 0) {
 		keep_valid(attributes);
+		/* During an open, smbd calls this for each symbolic link that it follows. */
+		if (S_ISLNK(attributes->st_ex_mode) && !fsp->fsp_flags.is_fsa && get_handle_state(handle, fsp)->link_inode == 0) {
+			get_handle_state(handle, fsp)->link_inode = attributes->st_ex_ino;
+		}
 		if (fsp->fsp_flags.is_fsa && !fsp->fsp_flags.closing) {
 			update_write_time(fsp, attributes->st_ex_mtime);
 		}
@@ -227,27 +231,47 @@ static void end_requirement(int descriptor)
 	errno = error;
 }
 
-/* get_required_inode returns the inode that name must have, or 0 for any. For a symbolic link, smbd has that of the target. */
-static unsigned long get_required_inode(files_struct *directory, const struct smb_filename *name)
+/* get_opened_inode returns the inode that the name of fsp had at its open. */
+static unsigned long get_opened_inode(vfs_handle_struct *handle, files_struct *fsp)
 {
-	int descriptor = fsp_get_pathref_fd(directory);
-	struct stat link, target;
+	unsigned long link_inode = get_handle_state(handle, fsp)->link_inode;
+
+	return link_inode != 0 ? link_inode : fsp->file_id.inode;
+}
+
+/* get_required_inode returns the inode that name must have, or 0 for any. For a symbolic link, name->st is that of the target. */
+static unsigned long get_required_inode(vfs_handle_struct *handle, const struct smb_filename *name)
+{
+	unsigned long inode = 0;
+	files_struct *fsp;
 
 	if (!VALID_STAT(name->st)) {
 		return 0;
 	}
-	if (fstatat(descriptor, name->base_name, &link, AT_SYMLINK_NOFOLLOW) == 0 && S_ISLNK(link.st_mode) &&
-	    fstatat(descriptor, name->base_name, &target, 0) == 0 && target.st_ino == name->st.st_ex_ino) {
-		return link.st_ino;
+	if (name->fsp != NULL && name->fsp->fsp_flags.is_fsa) {
+		return get_opened_inode(handle, name->fsp);
 	}
-	return name->st.st_ex_ino;
+	/* A rename within a directory passes no handle, so all handles of the file with that name must agree on a link. */
+	fsp = file_find_di_first(handle->conn->sconn, vfs_file_id_from_sbuf(handle->conn, &name->st), true);
+	for (; fsp != NULL; fsp = file_find_di_next(fsp, true)) {
+		const char *path = fsp->fsp_name->base_name, *separator = strrchr(path, '/');
+
+		if (strcmp(separator != NULL ? separator + 1 : path, name->base_name) != 0) {
+			continue;
+		}
+		if (inode != 0 && inode != get_opened_inode(handle, fsp)) {
+			return name->st.st_ex_ino;
+		}
+		inode = get_opened_inode(handle, fsp);
+	}
+	return inode != 0 ? inode : name->st.st_ex_ino;
 }
 
 /*
  * require_child has the rename or removal of name fail unless it still names the file that smbd has open.
  * It returns a descriptor for end_requirement, or -1.
  */
-static int require_child(files_struct *directory, const struct smb_filename *name)
+static int require_child(vfs_handle_struct *handle, files_struct *directory, const struct smb_filename *name)
 {
 	int descriptor = openat(fsp_get_pathref_fd(directory), ".", O_RDONLY | O_DIRECTORY), error = errno;
 
@@ -258,7 +282,7 @@ static int require_child(files_struct *directory, const struct smb_filename *nam
 		unbecome_root();
 	}
 	errno = error;
-	if (descriptor >= 0 && ioctl(descriptor, ROAMFS_REQUIRE_CHILD, get_required_inode(directory, name)) != 0) {
+	if (descriptor >= 0 && ioctl(descriptor, ROAMFS_REQUIRE_CHILD, get_required_inode(handle, name)) != 0) {
 		end_requirement(descriptor);
 		return -1;
 	}
@@ -269,7 +293,7 @@ static int require_child(files_struct *directory, const struct smb_filename *nam
 static int roamfs_renameat(vfs_handle_struct *handle, files_struct *source_directory, const struct smb_filename *source,
 			   files_struct *target_directory, const struct smb_filename *target)
 {
-	int requirement = require_child(source_directory, source), result;
+	int requirement = require_child(handle, source_directory, source), result;
 
 	if (requirement < 0) {
 		return -1;
@@ -282,7 +306,7 @@ static int roamfs_renameat(vfs_handle_struct *handle, files_struct *source_direc
 
 static int roamfs_unlinkat(vfs_handle_struct *handle, files_struct *directory, const struct smb_filename *name, int flags)
 {
-	int requirement = require_child(directory, name), result;
+	int requirement = require_child(handle, directory, name), result;
 
 	if (requirement < 0) {
 		return -1;

@@ -22,6 +22,8 @@
 struct handle_state {
 	/* close_error is the errno that the close reports, or 0. */
 	int close_error;
+	/* link_inode is the inode of the symbolic link by whose name the handle was opened, or 0. */
+	unsigned long link_inode;
 	/* locks is a talloc array of the handle's byte-range locks, oldest first. */
 	struct lock_struct *locks;
 };
