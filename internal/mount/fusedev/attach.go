@@ -63,15 +63,10 @@ func MayAllowOther() bool {
 // prepareMountPoint returns the canonical form of path. It removes a roamfs mount whose process has
 // exited, and refuses to cover one that is served.
 func prepareMountPoint(path string) (string, error) {
-	path, err := filepath.Abs(path)
+	path, err := resolveMountPoint(path)
 	if err != nil {
 		return "", err
 	}
-	parent, err := filepath.EvalSymlinks(filepath.Dir(path))
-	if err != nil {
-		return "", err
-	}
-	path = filepath.Join(parent, filepath.Base(path))
 	if _, err := findMount(path); err == nil {
 		// ECONNABORTED means that the connection has ended during the call, when its watchdog exited.
 		if err := unix.Statfs(path, &unix.Statfs_t{}); !errors.Is(err, unix.ENOTCONN) && !errors.Is(err, unix.ECONNABORTED) {
@@ -82,6 +77,20 @@ func prepareMountPoint(path string) (string, error) {
 		}
 	}
 	return filepath.EvalSymlinks(path + "/.") // The suffix requires a directory.
+}
+
+// resolveMountPoint follows all symbolic links in path. Unlike filepath.EvalSymlinks, it works if the result is the root of a dead mount.
+func resolveMountPoint(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	defer unix.Close(descriptor)
+	return os.Readlink(fmt.Sprintf("/proc/self/fd/%d", descriptor))
 }
 
 // findMount returns the topmost roamfs mount at mountPoint.
