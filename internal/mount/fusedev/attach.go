@@ -89,7 +89,7 @@ func resolveMountPoint(path string) (string, error) {
 	if err != nil {
 		return "", &os.PathError{Op: "open", Path: path, Err: err}
 	}
-	defer unix.Close(descriptor)
+	defer func() { _ = unix.Close(descriptor) }() // An O_PATH descriptor has nothing to flush.
 	return os.Readlink(fmt.Sprintf("/proc/self/fd/%d", descriptor))
 }
 

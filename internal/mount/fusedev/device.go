@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -69,6 +70,9 @@ type Device struct {
 	relayDescriptor int
 	background      backgroundCounts
 	mountClone      mountClone
+	// useCount counts the calls of useDescriptor in progress.
+	useCount                     atomic.Int32
+	isClosed, hasRejectedRequest atomic.Bool
 }
 
 // Mount mounts an empty FUSE file system whose permissions the kernel checks. Calls on it block until Serve.
@@ -177,6 +181,7 @@ func (device *Device) Unmount() error {
 // Close ends the connection, after which the kernel fails requests with ENOTCONN. Serve must have returned.
 func (device *Device) Close() error {
 	err := device.file.Close()
+	device.isClosed.Store(true)
 	for _, clone := range device.cloneFiles[:len(device.clones)] {
 		err = errors.Join(err, clone.Close())
 	}
@@ -202,6 +207,8 @@ func (device *Device) writeMessage(status int32, unique uint64, parts ...[]byte)
 
 // useDescriptor keeps the descriptor open during use. After Close, it returns os.ErrClosed.
 func (device *Device) useDescriptor(use func(descriptor int) error) error {
+	device.useCount.Add(1)
+	defer device.useCount.Add(-1)
 	raw, err := device.file.SyscallConn()
 	if err != nil {
 		return err

@@ -16,6 +16,9 @@ const smallReplySize = 16 << 10
 func (worker *worker) writeReply(errno syscall.Errno, parts [][]byte) {
 	request := &worker.request
 	request.isAnswered = true
+	if errno == 0 && worker.device.mayDependOnRejection(request) {
+		errno, parts = unix.ENOTCONN, nil
+	}
 	header := (*fuse.OutHeader)(unsafe.Pointer(&request.output[0]))
 	*header = fuse.OutHeader{Status: -int32(errno), Unique: request.Unique}
 	worker.iovecs = worker.iovecs[:0]

@@ -74,7 +74,7 @@ type worker struct {
 }
 
 // Serve passes requests to handle, concurrently, until the file system is unmounted or ctx ends.
-// It returns once all handlers have.
+// It returns once all handlers have. Later requests fail with ENOTCONN.
 func (device *Device) Serve(ctx context.Context, handle Handler) error {
 	stopEvent, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	if err != nil {
@@ -87,6 +87,13 @@ func (device *Device) Serve(ctx context.Context, handle Handler) error {
 		return err
 	}
 	defer waiters.closeDescriptors()
+	rejectionClone, err := device.openClone()
+	if err != nil {
+		return err
+	}
+	if err := unix.SetNonblock(rejectionClone, true); err != nil {
+		return errors.Join(os.NewSyscallError("fcntl", err), unix.Close(rejectionClone))
+	}
 	coreShare := runtime.GOMAXPROCS(0) / coresPerReader
 	server := &server{
 		device: device, handle: handle, waiters: waiters, unpark: make(chan struct{}),
@@ -97,6 +104,7 @@ func (device *Device) Serve(ctx context.Context, handle Handler) error {
 	device.relay.serveQueue(server, stopEvent)
 	server.addReader()
 	<-server.ctx.Done()
+	go device.rejectRequests(rejectionClone)
 	if _, err := stopFile.Write(getBytes(new(uint64(1)))); err != nil {
 		return err
 	}

@@ -66,6 +66,40 @@ func TestRequestsAreReadWhileAnyNumberOfHandlersBlock(t *testing.T) {
 	}
 }
 
+func TestStoppedServerRejectsRequestThatHandlerWaitsFor(t *testing.T) {
+	mountPoint := t.TempDir()
+	device, err := Mount(mountPoint, Options{Source: "test"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	outerResult, innerResult := make(chan error, 1), make(chan error, 1)
+	go func() { outerResult <- unix.Statfs(mountPoint, &unix.Statfs_t{}) }()
+	err = device.Serve(ctx, func(request *Request) syscall.Errno {
+		if request.Opcode != OpStatfs || ctx.Err() != nil {
+			return unix.ENOTCONN
+		}
+		stop()
+		go func() { innerResult <- unix.Statfs(mountPoint, &unix.Statfs_t{}) }()
+		select {
+		case err := <-innerResult:
+			if !errors.Is(err, unix.ENOTCONN) {
+				t.Errorf("statfs after the stop returned %v, expected ENOTCONN", err)
+			}
+		case <-time.After(10 * time.Second):
+			t.Error("statfs after the stop has not returned")
+		}
+		return unix.EDOM
+	})
+	if err := <-outerResult; !errors.Is(err, unix.EDOM) {
+		t.Errorf("statfs returned %v, expected the handler's EDOM", err)
+	}
+	if err := errors.Join(err, device.Unmount(), device.Close()); err != nil {
+		t.Error(err)
+	}
+}
+
 // BenchmarkSequentialRequests needs an idle machine. pause is the caller's work between its requests.
 func BenchmarkSequentialRequests(b *testing.B) {
 	for _, pause := range []time.Duration{0, 100 * time.Microsecond} {
