@@ -14,3 +14,9 @@ where it stays suspended without the change. In both runs the originals are unto
 Waiting costs one command, and serving loses a save.
 
 **Not tried.** Limiting that rule to originals that still have their witness files. The same pair of runs exists for those if the copies run on other machines.
+
+**Related failures under load**, with 24 clusters on 4 cores and Linux 7.3.0, in `TestRandomStartsOnWrongDisks`. No read was wrong, and neither was tried on real processes.
+
+- Seed 0, in 3 of 24 runs, and also before the fix of bug 129: after two copies have run beside one admitted node, running mounts refuse the originals as restored.
+  Probably that node announces history which the copies have committed, before it withdraws its admission.
+- Seed 2, in 1 of 24 runs: the site does not become healthy. The cause is unknown.
