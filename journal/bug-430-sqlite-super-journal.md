@@ -5,11 +5,14 @@
 **Cause.** As in [411](bug-411-sqlite-refused-journal.md), SQLite takes any error of `stat` for absence. `pager_playback` discards a journal whose super-journal it cannot see.
 `pager_delsuper` removes a super-journal if it sees none of the other journals. Both mean "committed" for one database, while the other is rolled back.
 
-**Fix** (`fusefs/superjournal.go`). A thread that has had a path refused under its process's SQLite lock, and has not written since, cannot remove a super-journal. Nor can it remove or truncate
+**Fix** (`fusefs/superjournal.go`). A thread that has had a path refused after its process's exclusive SQLite lock, and has not written since, cannot remove a super-journal. Nor can it remove or truncate
 a journal that names one, which the journal's last 8 bytes show. SQLite then reports an I/O error, and rolls back after the heal. Transactions on one database are not affected.
+
+**What failed first.** The first fix counted any shared lock, and a database in WAL mode keeps one for good. The independent tester of the mount's fixes (a model) found that one refusal
+then failed such transactions long after the heal (`known/sqlite_is_refused_after_heal`, `known/sqlite_commit_fails_after_foreign_refusal`).
 
 **What remains.** If one database is outside the mount, the removal is not the mount's to refuse. The mount sees only the `stat`. Each error has the same effect, success would be a wrong answer, and the brief forbids waiting for the heal.
 
-**Cost.** One map lookup per write, removal and truncation. Not measured. Where all callers are thread 0, any process's refusal fails the commit of such a transaction.
+**Cost.** One map lookup per write, removal and truncation. Not measured. Where all callers are thread 0, any process's refusal fails the commit of such a transaction, until each database that was being written then is unlocked.
 
 **Tests.** `TestSQLiteKeepsJournalsAfterRefusal`. `known/sqlite_commits_half_of_attached_transaction` failed before and passes now, also with `--truncate` and `--reverse`. With `--local` it is an expected failure.

@@ -41,6 +41,8 @@ type sharedLock struct {
 	eventNumber     uint64
 	// isVerified states that a thread has used the database without a refusal. No writer can leave a journal until the unlock.
 	isVerified atomic.Bool
+	// upgradeNumber is the event of the latest upgrade to an exclusive lock, or 0. It requires journalChecks.mutex.
+	upgradeNumber uint64
 }
 
 func (lock *sharedLock) isHeldBy(thread uint32) bool {
@@ -67,6 +69,8 @@ func (fs *fileSystem) recordLockResult(request request, lock *pb.Lock, err error
 		if fs.journals.addLock(request, lock) {
 			fs.cache.ExpireAttributes(request.NodeId)
 		}
+	case err == nil && lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE:
+		fs.journals.recordUpgrade(request, lock.Owner)
 	}
 }
 

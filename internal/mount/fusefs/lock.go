@@ -86,7 +86,7 @@ func (fs *fileSystem) checkLockOwner(request request) error {
 	case fusedev.OpUnlink:
 		return fs.checkJournalRemoval(request)
 	case fusedev.OpWrite:
-		fs.journals.recordWrite(request)
+		fs.journals.clearRefusal(request)
 		if input, _ := fusedev.ParseInput[fuse.WriteIn](request.Request); input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 			return fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner)
 		}

@@ -18,23 +18,34 @@ const sqliteJournalMagic = "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"
 
 var superJournalPattern = regexp.MustCompile(`-mj[0-9A-F]{6}9[0-9A-F]{2}$`)
 
-// recordWrite ends the effect of the thread's refusals. SQLite writes before each commit, and never between a stat and its consequence.
-func (checks *journalChecks) recordWrite(request request) {
+// clearRefusal takes a write or an exclusive lock. SQLite has one before each commit or recovery, and none between a stat and its consequence.
+func (checks *journalChecks) clearRefusal(request request) {
 	if request.Pid != 0 && checks.refusals.Contains(request.Pid) {
 		checks.refusals.Remove(request.Pid)
 	}
 }
 
-// isRefusedUnderLock reports whether the thread has had a refusal since its process took a lock that it still holds on any database.
+// recordUpgrade takes the grant of an exclusive lock, without which SQLite plays no journal back.
+func (checks *journalChecks) recordUpgrade(request request, owner uint64) {
+	checks.mutex.Lock()
+	defer checks.mutex.Unlock()
+	if lock := checks.locks[request.id][owner]; lock != nil {
+		lock.upgradeNumber = checks.eventCount.Add(1)
+		checks.clearRefusal(request)
+	}
+}
+
+// isRefusedUnderLock reports whether the thread has had a refusal since its process upgraded a lock that it still holds on any database.
 func (checks *journalChecks) isRefusedUnderLock(thread uint32) bool {
-	if !checks.refusals.Contains(thread) {
+	refusal, isRefused := checks.refusals.Peek(thread)
+	if !isRefused {
 		return false
 	}
 	checks.mutex.RLock()
 	defer checks.mutex.RUnlock()
 	for _, locks := range checks.locks {
 		for _, lock := range locks {
-			if checks.isRefusedSince(thread, lock) && lock.isHeldBy(thread) {
+			if lock.upgradeNumber != 0 && refusal > lock.upgradeNumber && lock.isHeldBy(thread) {
 				return true
 			}
 		}

@@ -19,6 +19,7 @@ func TestSQLiteKeepsJournalsAfterRefusal(t *testing.T) {
 		checkError(t, unix.FcntlFlock(database.Fd(), unix.F_SETLK, &unix.Flock_t{Type: lockType, Start: sqliteSharedStart, Len: 510}))
 	}
 	lock, unlock := func() { setLock(unix.F_RDLCK) }, func() { setLock(unix.F_UNLCK) }
+	upgrade := func() { setLock(unix.F_WRLCK) }
 	refuse := func() { _, _ = os.Stat(mount.getPath(refusedName)) }
 	read := func() { _, _ = database.ReadAt(make([]byte, 1), 0) }
 	write := func() { _, _ = database.WriteAt([]byte("h"), 0) }
@@ -30,10 +31,12 @@ func TestSQLiteKeepsJournalsAfterRefusal(t *testing.T) {
 		steps    []func()
 		expected error
 	}{
-		"refusal under the lock":    {[]func(){lock, read, write, refuse}, syscall.EHOSTUNREACH},
-		"refusal before the lock":   {[]func(){refuse, lock}, nil},
-		"refusal before a write":    {[]func(){lock, refuse, write}, nil},
-		"refusal before the unlock": {[]func(){lock, refuse, unlock}, nil},
+		"refusal under the lock":      {[]func(){lock, read, upgrade, write, refuse}, syscall.EHOSTUNREACH},
+		"refusal after the downgrade": {[]func(){lock, upgrade, lock, refuse}, syscall.EHOSTUNREACH},
+		"refusal under a shared lock": {[]func(){lock, refuse}, nil},
+		"refusal before the upgrade":  {[]func(){lock, refuse, upgrade}, nil},
+		"refusal before a write":      {[]func(){lock, upgrade, refuse, write}, nil},
+		"refusal before the unlock":   {[]func(){lock, upgrade, refuse, unlock}, nil},
 	} {
 		for suffix, file := range map[string]struct {
 			content     string
