@@ -54,6 +54,7 @@ func (device *Device) isolateThread(usesClone bool) (rootPath string, err error)
 	clone := &device.mountClone
 	clone.mutex.Lock()
 	cloneDescriptor, hasClone := clone.descriptor, clone.isOpen
+	entryDescriptor, hasEntry := clone.entryDescriptor, clone.hasEntry
 	err = unix.Unshare(unix.CLONE_FILES)
 	if clone.mutex.Unlock(); err != nil {
 		return "", fmt.Errorf("unshare(CLONE_FILES): %w", err)
@@ -63,6 +64,9 @@ func (device *Device) isolateThread(usesClone bool) (rootPath string, err error)
 		rootPath = formatDescriptorPath(cloneDescriptor)
 	} else if hasClone {
 		unused = append(unused, cloneDescriptor)
+	}
+	if hasEntry {
+		unused = append(unused, entryDescriptor)
 	}
 	for _, descriptor := range unused {
 		if err := unix.Close(descriptor); err != nil {

@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -86,9 +85,9 @@ func (fs *fileSystem) passBacklog() error {
 		return nil // Another barrier has started since the call, and has passed.
 	}
 	err := fs.useOwnMount(func(mountPoint string) error {
-		descriptor, err := unix.Open(filepath.Join(mountPoint, names.directoryName), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+		descriptor, err := names.openDirectory(mountPoint, unix.O_RDONLY)
 		if err != nil {
-			return os.NewSyscallError("open", err)
+			return err
 		}
 		return unix.Close(descriptor)
 	})

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
@@ -109,6 +110,7 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(), journals: newJournalChecks(),
 	}
 	fs.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: fs.device.UseOwnMount, GetPath: fs.cache.GetKernelPath})
+	fs.device.SetRetainedEntry(fs.internalNames.directoryName, func(rootPath string) (int, error) { return fs.internalNames.openDirectory(rootPath, unix.O_PATH) })
 	fs.cache.SetBackend(cacheBackend{backend, fs})
 	return fs
 }
@@ -121,6 +123,9 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	request := request{message, id, fs.checkSquashedAccess != nil}
 	if fs.internalNames.isInternal(request) {
 		return volume.GetErrno(fs.internalNames.serveRequest(request))
+	}
+	if fs.internalNames.isRootSearch(request) {
+		return volume.GetErrno(fs.serveRootSearch(request))
 	}
 	if operation.locksDirectory {
 		fs.cache.AddLocker(id, 1)

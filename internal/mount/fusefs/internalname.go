@@ -46,6 +46,8 @@ type internalNames struct {
 	placeholders *lru.Cache[uint64, func(request) error]
 	// barrier is the only user of OPENDIR on the directory.
 	barrier backlogBarrier
+	// threads has the IDs of those that walk through the root to the directory.
+	threads sync.Map
 }
 
 func newInternalNames() *internalNames {
@@ -73,6 +75,32 @@ func (names *internalNames) addName(handler func(request) error) (path string, r
 	name := strconv.FormatUint(names.count.Add(1), 10)
 	names.handlers.Store(name, handler)
 	return filepath.Join(names.directoryName, name), func() { names.handlers.Delete(name) }
+}
+
+// registerThread makes isRootSearch recognise the calling thread, to which the goroutine must be locked.
+func (names *internalNames) registerThread() (unregister func()) { return addOwnThread(&names.threads) }
+
+// openDirectory opens the directory of the names. It must run in Device.UseOwnRoot.
+func (names *internalNames) openDirectory(rootPath string, flags int) (descriptor int, err error) {
+	defer names.registerThread()()
+	descriptor, err = unix.Open(filepath.Join(rootPath, names.directoryName), flags|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	return descriptor, os.NewSyscallError("open", err)
+}
+
+// isRootSearch reports whether request is the permission check of the root in a path walk to the directory.
+func (names *internalNames) isRootSearch(request request) bool {
+	if request.Opcode != fusedev.OpGetattr || request.NodeId != fuse.FUSE_ROOT_ID {
+		return false
+	}
+	_, isRegistered := names.threads.Load(request.Pid)
+	return isRegistered
+}
+
+// serveRootSearch does not ask the root's owner, which may be unreachable. After the invalidation, the kernel
+// ignores the reply, and checks the mode that it has.
+func (fs *fileSystem) serveRootSearch(request request) error {
+	fusedev.NewOutput[fuse.AttrOut](request.Request).Attr = fuse.Attr{Ino: fragment.RootID, Mode: syscall.S_IFDIR, Nlink: 2}
+	return fs.device.InvalidateAttributes(fuse.FUSE_ROOT_ID)
 }
 
 func (names *internalNames) isInternal(request request) bool {
@@ -159,6 +187,7 @@ func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64)) (
 	result := make(chan error, 2)
 	go func() {
 		result <- fs.useOwnRoot(func(rootPath string) error {
+			defer fs.internalNames.registerThread()()
 			path := filepath.Join(rootPath, name)
 			size, err := getKernelSize(unix.AT_FDCWD, path)
 			if err != nil {
@@ -189,6 +218,7 @@ func (backend cacheBackend) UseInode(file uint64, admitReply func() bool, use fu
 	})
 	defer removeName()
 	return backend.fs.useOwnRoot(func(rootPath string) error {
+		defer backend.fs.internalNames.registerThread()()
 		path := filepath.Join(rootPath, name)
 		descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 		if err != nil {

@@ -43,9 +43,13 @@ type permissionRefresher struct {
 
 // registerThread makes isOwnRequest recognise the calling thread, to which the goroutine must be locked.
 func (refresher *permissionRefresher) registerThread() (unregister func()) {
+	return addOwnThread(&refresher.threads)
+}
+
+func addOwnThread(threads *sync.Map) (removeThread func()) {
 	thread := uint32(unix.Gettid())
-	refresher.threads.Store(thread, nil)
-	return func() { refresher.threads.Delete(thread) }
+	threads.Store(thread, nil)
+	return func() { threads.Delete(thread) }
 }
 
 func (refresher *permissionRefresher) isOwnRequest(request request) bool {

@@ -55,7 +55,7 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 		return err
 	case err != nil && receivedAt > markedAt.addDuration(ReplyMargin):
 		return nil // No notification has raced with the request, so the kernel applies the size of its reply.
-	case errors.Is(err, syscall.EHOSTUNREACH): // The lookup needs the root's permissions too.
+	case errors.Is(err, syscall.EHOSTUNREACH):
 		return fmt.Errorf("set the kernel's size of file %s: %w", fragment.Format(file), err)
 	case errors.Is(err, context.DeadlineExceeded) && cache.backend.GetLeaseExpiry(file) == 0:
 		return errNotCovered // The lookup waits for a refusal, which the request for a lease gets too.

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
@@ -145,6 +146,9 @@ func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials,
 	setsPrivileges := volume.HasRootSquash() && change.GetMode()&(syscall.S_ISUID|syscall.S_ISGID) != 0
 	if !fragment.IsDirectory(id) && (change.Size != nil || change.MtimeNs != nil || setsPrivileges) {
 		reply, err = volume.mutateUnbuffered(ctx, id, mutation)
+		for change.Size == nil && errors.Is(err, errLockLost) { // A lock protects only the file's bytes.
+			reply, err = volume.mutateUnbuffered(ctx, id, mutation)
+		}
 	} else {
 		reply, err = volume.mutateCreated(ctx, id, mutation)
 	}

@@ -1,0 +1,26 @@
+# 628: a change in the root directory blocks the mount's internal lookups
+
+Found by the independent tester of the core (a model). With no fault, `SEEK_END`, a page fault, `pwrite` and `unlink` of a file in the root
+blocked for 25 s, until the load ended, while another mount appended and unused dentries were evicted.
+
+## Cause
+
+Nothing held the dentry of the internal directory. After its eviction, the size lookup waited for the root's lock. `unlink` had that and waited for
+the file's lock, which `SEEK_END` held while it waited for the lookup.
+
+## Fix, in part
+
+The clone of the mount, which exists while files are open, holds an `O_PATH` descriptor of the directory. It is opened with `RESOLVE_CACHED`, which
+cannot block. If that fails, an isolated thread opens it in the background, because a `CREATE` may hold the root's lock.
+The cost is one `openat2`, or one thread, for each clone.
+
+## What stays open
+
+- Without `CAP_SYS_ADMIN` there is no clone. A descriptor of the real mount would make `umount` fail after the last `close`, since `RELEASE` is asynchronous.
+  Nothing else was tried, for lack of time.
+- By reading, the cycle can still form between a mount's first `open` and the end of the background open. That was not seen.
+
+## Test
+
+`history/change_in_root_deadlocks_size_lookup` fails without the fix and passes with it (7.3.0-fc-v892). With `--no-clone`, a seccomp filter
+refuses `open_tree` in place of a missing capability, and the script is expected to fail.
