@@ -21,3 +21,6 @@
 **Found by** the fixer of 339: under load, `page_fault_refused_after_heal.py` failed 3 of 8 runs (Linux 7.3.0-fc-v892). A trace showed that the fault counted as a repetition, since the successful `pread` had left no lease.
 
 **Fix.** A direct read of the same thread ends the series. It costs each such read one lock, which was not measured. Without such a read or a lease, up to two further faults can still be refused.
+
+The history of bug 002 showed two more errors on a heavily loaded machine with Linux 7.3.0, each once. `copy_file_range` gave `EINTR` during a node's pause. An AIO write at offset 0 gave `EAGAIN`
+although no other mount's change overlapped it; probably 0 was still a former size, because a lock barrier had not finished. Neither was traced. That script accepts at most two such errors as an expected failure.

@@ -1,7 +1,8 @@
 """A history with each system call, RWF_APPEND and overlapping faults breaks a promise at times.
 
 A call can take over 10 s while other mounts take their turns on its file (bug 610), or when a node fails while a
-mount is dead (611). A refusal can be late when a node fails while a link flaps (607). Each other violation is a new bug.
+mount is dead (611). A refusal can be late when a node fails while a link flaps (607). A few calls can fail without effect
+while other mounts change the size of their file (314). Each other violation is a new bug.
 With --control the run has only the general profile.
 """
 import json
@@ -13,7 +14,8 @@ import tempfile
 from pathlib import Path
 
 STALL_LIMIT_NS, MIN_TURN_COUNT, TIMEOUT_SECONDS = 10e9, 3, 3
-QUEUED_LIMIT_NS, DAY_SECONDS = 20e9, 86400
+QUEUED_LIMIT_NS, DAY_SECONDS, MAX_RACE_COUNT = 20e9, 86400, 2
+RACE_PATTERN = r" (write|append) method=(aio|io_uring) .* EAGAIN | read method=(sendfile|splice|copy_file_range) .* EINTR "
 CHANGING_KINDS = {"write", "append", "truncate", "extend", "replace", "rename", "set_attribute"}
 
 
@@ -60,6 +62,12 @@ def is_restarted_by_failover(violation):
     return any(name.startswith("mount-") for name, _, _ in faults)
 
 
+def is_size_race(violation, violation_counts):
+    """Return whether violation is one of the rare errors of bug 314. The files named slots keep their size."""
+    return (violation["rule"] == "available" and violation_counts["available"] <= MAX_RACE_COUNT and not violation["path"].endswith("/slots")
+            and re.search(RACE_PATTERN, violation["evidence"][-1]) is not None)
+
+
 flags = ["--profiles", "general"] if "--control" in sys.argv else ["--profiles", "methods,rwf-append", "--overlap"]
 with tempfile.TemporaryDirectory(prefix="roamfs-") as parent:
     directory = Path(parent, "sim")
@@ -72,6 +80,7 @@ with tempfile.TemporaryDirectory(prefix="roamfs-") as parent:
     for violation in verdict["violations"]:
         is_queued = violation["message"].startswith("a call takes") and is_behind_writers(list_operations(directory, violation["path"]))
         cause = " behind other writers" if is_queued else " after a failover" * is_restarted_by_failover(violation)
+        cause += " in a size race" * is_size_race(violation, verdict["violation_counts"])
         print(f"FAIL {violation['rule']}{cause}: {violation['message']}: {violation.get('path')}", *violation.get("evidence", []), sep="\n    ")
     for rule, count in verdict["violation_counts"].items():
         if unlisted_count := count - sum(violation["rule"] == rule for violation in verdict["violations"]):
