@@ -3,7 +3,7 @@
 
 Other mounts cannot read the file either. With --stop, the watchdog is paused instead, and with --control it gets no signal.
 """
-import glob, subprocess
+import contextlib, glob, subprocess
 from guards_common import *
 
 ROUND_COUNT, LENGTH, TIMEOUT_SECONDS = 6, 32 << 20, 30
@@ -17,7 +17,11 @@ mapping.flush()
 
 
 def find_watchdog(mount_pid):
-    return next(int(pid) for path in glob.glob(f"/proc/{mount_pid}/task/*/children") for pid in read_file(path).split())
+    child_pids = []
+    for path in glob.glob(f"/proc/{mount_pid}/task/*/children"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
+            child_pids += read_file(path).split()
+    return int(child_pids[0])
 
 
 def get_read_bytes(pid):
