@@ -18,5 +18,5 @@ Waiting costs one command, and serving loses a save.
 **Related failures under load**, with 24 clusters on 4 cores and Linux 7.3.0, in `TestRandomStartsOnWrongDisks`. No read was wrong, and neither was tried on real processes.
 
 - Seed 0, in 3 of 24 runs, and also before the fix of bug 129: after two copies have run beside one admitted node, running mounts refuse the originals as restored.
-  Probably that node announces history which the copies have committed, before it withdraws its admission.
+  That was [bug 139](bug-139-history-of-unadmitted-copies.md), which is fixed.
 - Seed 2, in 1 of 24 runs: the site does not become healthy. The cause is unknown.

@@ -213,7 +213,9 @@ func (announcer *announcer) applyUpdate(peer peerRecord) {
 	switch {
 	case isAgreed:
 		node.admission.mergePeerState(peer)
-		node.admission.mergeHistory(update.History)
+		if node.mayTakeHistory(update) {
+			node.admission.mergeHistory(update.History)
+		}
 		if node.mayTakeMap(update) {
 			node.offerMap(update.Map)
 		}
@@ -226,6 +228,12 @@ func (announcer *announcer) applyUpdate(peer peerRecord) {
 		update = &pb.SiteUpdate{Node: update.Node, ProcessId: update.ProcessId, Sequence: update.Sequence, Degradation: update.Degradation}
 	}
 	node.watcher.SetLeaderships(update)
+}
+
+// mayTakeHistory keeps a node that serves from announcing a history that only disks without an admission have committed.
+// Mounts would then refuse the current disks.
+func (node *Node) mayTakeHistory(update *pb.SiteUpdate) bool {
+	return !node.admission.isServing() || update.Admission.GetIsAdmitted() || update.DiskState == pb.DiskState_DISK_STATE_CURRENT
 }
 
 // mayTakeMap reports whether the map of an agreed peer belongs to this node's history. A rebuilt node also agrees with one
@@ -313,7 +321,8 @@ func (announcer *announcer) sendUpdates() {
 	// Version 0 is never sent, and makes the peers send their maps.
 	nodeMap, mountMap := &pb.SiteMap{}, &pb.SiteMap{}
 	if role.sharesMap {
-		if nodeMap = node.watcher.GetMap(); update.Suspension == "" {
+		// The admission may have been withdrawn between the reads of Suspension and History.
+		if nodeMap = node.watcher.GetMap(); update.Suspension == "" && node.admission.isServing() {
 			mountMap, update.History = nodeMap, nodeUpdate.History
 		}
 	}

@@ -1,7 +1,25 @@
 package node
 
+import "github.com/guhl-pictures/roamfs/internal/rpc/pb"
+
 // RecordObjection acts as a shard that has detected a rollback.
 func (node *Node) RecordObjection(site uint32) { node.admission.recordLastingObjection(site) }
 
 // IsVerified is pb.NodeStatus.is_verified, for a node that its site does not know.
 func (node *Node) IsVerified() bool { return node.host.GetStatus().IsVerified }
+
+// ApplyRunOfCopy applies the update in which node number announces a new run from a copied disk without an admission.
+// It returns false, and applies nothing, until that node has agreed and has sent a history.
+func (node *Node) ApplyRunOfCopy(number uint32) bool {
+	peer := node.announcer.getPeers()[number]
+	if !peer.isAgreed || peer.update.History == nil {
+		return false
+	}
+	update := peer.update.CloneVT()
+	update.Admission, update.DiskState = &pb.SiteAdmission{}, pb.DiskState_DISK_STATE_COPIED
+	update.History.Tick += 1000
+	update.History.Runs = append(update.History.Runs, &pb.SiteRun{Id: 1, FirstTick: update.History.Tick})
+	peer.update = update
+	node.announcer.applyUpdate(peer)
+	return true
+}

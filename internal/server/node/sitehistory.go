@@ -76,8 +76,8 @@ func (replica *mapReplica) runHistory(ctx context.Context, term uint64) {
 
 // recordServedHistory runs on the goroutine of refreshIdentity, so the admission is not that of an earlier incarnation.
 func (node *Node) recordServedHistory() {
-	if node.admission.isServing() {
-		node.host.RecordSiteHistory(node.identity.Load().Incarnation, node.admission.history.Load())
+	if history := node.admission.history.Load(); node.admission.isServing() {
+		node.host.RecordSiteHistory(node.identity.Load().Incarnation, history)
 	}
 }
 

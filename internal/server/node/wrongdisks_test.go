@@ -237,3 +237,15 @@ func TestCopiesThatStopDuringTheirAdmissionServeAgain(t *testing.T) {
 		})
 	}
 }
+
+// Node 1 stays admitted until it has agreed with a majority of copies, but their leader's update can arrive before that.
+func TestAdmittedNodeAnnouncesNoRunOfUnadmittedCopies(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+	files, user := &savedFiles{t: t}, dialSite(t, c, 1)
+	files.runCalls(user, "/file", time.Minute)
+	c.WaitUntil("node 1 applies the update of node 2", func() bool { return c.GetNode(1).ApplyRunOfCopy(2) })
+	time.Sleep(time.Second) // An announcement reaches the client.
+	restartSite(t, c, keepDisk)
+	c.WaitUntil("a running client saves a file", func() bool { return user.WriteFile(t.Context(), "/next", nil, 0o644) == nil })
+}

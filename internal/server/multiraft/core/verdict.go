@@ -101,7 +101,12 @@ func (node *Node) checkIdentities(remote *peer, envelope *pb.RaftEnvelope) bool 
 	} else if !isAgreed {
 		node.requestVerdict(remote)
 	}
-	return isAgreed && node.isVerified()
+	// An admitted peer announces what it commits, and the disk that this one was copied from would lack that.
+	return isAgreed && node.isVerified() && (!envelope.IsAdmitted || !node.isUnadmittedCopy())
+}
+
+func (node *Node) isUnadmittedCopy() bool {
+	return node.identity.disk.IsSuspect && !node.identity.isAccepted && !node.config.IsSiteAdmitted()
 }
 
 // isOutdated reports whether the disk history in envelope lacks this node's record of remote.

@@ -350,6 +350,31 @@ func TestSuspendedMajorityOfOldDisksLeavesTheCurrentDisksIntact(t *testing.T) {
 	})
 }
 
+func TestUnadmittedCopyFormsNoMajorityWithAnAdmittedNode(t *testing.T) {
+	for name, endWait := range map[string]func(*Machine){
+		"admitted": func(machine *Machine) { machine.IsSuspended = false },
+		"accepted": func(machine *Machine) { machine.Process.Raft.AcceptDisk() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, seed uint64) {
+				site := startCheckedSite(t, seed, 3, 1)
+				copied := site.GetMachine(3)
+				site.crashNodes(3)
+				site.swapDisk(3, copied.Disk.Clone(), suspectDisk)
+				copied.IsSuspended = true
+				site.startNodes(3)
+				if site.loop.RunFor(3 * time.Second); !site.getStatus(3).IsVerified {
+					t.Fatal("the copied disk of node 3 is not verified")
+				}
+				site.crashNodes(2)
+				site.requireNoCommit(10 * time.Second)
+				endWait(copied)
+				site.waitForProgress(10 * time.Second)
+			})
+		})
+	}
+}
+
 func TestOldCopyFormsNoMajorityWithANodeThatIsOlder(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 3, 1)
