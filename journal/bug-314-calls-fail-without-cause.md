@@ -23,4 +23,5 @@
 **Fix.** A direct read of the same thread ends the series. It costs each such read one lock, which was not measured. Without such a read or a lease, up to two further faults can still be refused.
 
 The history of bug 002 showed two more errors on a heavily loaded machine with Linux 7.3.0, each once. `copy_file_range` gave `EINTR` during a node's pause. An AIO write at offset 0 gave `EAGAIN`
-although no other mount's change overlapped it; probably 0 was still a former size, because a lock barrier had not finished. Neither was traced. That script accepts at most two such errors as an expected failure.
+although no other mount's change overlapped it; probably 0 was still a former size, because a lock barrier had not finished. Neither was traced. In a later run with that `EAGAIN`,
+another mount's truncation had returned 11 ms before the write, and an append of the same mount overlapped it. That script accepts at most two such errors as an expected failure.
