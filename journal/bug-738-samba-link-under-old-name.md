@@ -6,6 +6,9 @@
 
 **Fix.** A handle records the inode of the link by which it was opened, and the module requires that one. This also saves the `fstatat` calls.
 
+**What failed first.** The module compared only base names. The independent tester of the mount's fixes (a model) could then not rename a link while its target was open
+under the same name in another directory (`clients/samba_cannot_rename_link_to_open_file`).
+
 **Limits**, from smbd's source. A rename within a directory passes no handle, so it fails if the client has the file open under that name both directly and through a link.
 smbd records a pending deletion for a file and a path, and the last handle to close performs it. If that one was opened through the new link, the link is deleted.
 

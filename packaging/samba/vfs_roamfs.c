@@ -239,8 +239,18 @@ static unsigned long get_opened_inode(vfs_handle_struct *handle, files_struct *f
 	return link_inode != 0 ? link_inode : fsp->file_id.inode;
 }
 
+/* has_name reports whether the path of fsp leads to the entry name of directory. smbd's working directory is the share. */
+static bool has_name(files_struct *fsp, files_struct *directory, const struct smb_filename *name)
+{
+	const char *path = fsp->fsp_name->base_name, *separator = strrchr(path, '/');
+	struct stat opened, named;
+
+	return strcmp(separator != NULL ? separator + 1 : path, name->base_name) == 0 && lstat(path, &opened) == 0 &&
+	       fstatat(fsp_get_pathref_fd(directory), name->base_name, &named, AT_SYMLINK_NOFOLLOW) == 0 && opened.st_ino == named.st_ino;
+}
+
 /* get_required_inode returns the inode that name must have, or 0 for any. For a symbolic link, name->st is that of the target. */
-static unsigned long get_required_inode(vfs_handle_struct *handle, const struct smb_filename *name)
+static unsigned long get_required_inode(vfs_handle_struct *handle, files_struct *directory, const struct smb_filename *name)
 {
 	unsigned long inode = 0;
 	files_struct *fsp;
@@ -254,9 +264,7 @@ static unsigned long get_required_inode(vfs_handle_struct *handle, const struct 
 	/* A rename within a directory passes no handle, so all handles of the file with that name must agree on a link. */
 	fsp = file_find_di_first(handle->conn->sconn, vfs_file_id_from_sbuf(handle->conn, &name->st), true);
 	for (; fsp != NULL; fsp = file_find_di_next(fsp, true)) {
-		const char *path = fsp->fsp_name->base_name, *separator = strrchr(path, '/');
-
-		if (strcmp(separator != NULL ? separator + 1 : path, name->base_name) != 0) {
+		if (!has_name(fsp, directory, name)) {
 			continue;
 		}
 		if (inode != 0 && inode != get_opened_inode(handle, fsp)) {
@@ -282,7 +290,7 @@ static int require_child(vfs_handle_struct *handle, files_struct *directory, con
 		unbecome_root();
 	}
 	errno = error;
-	if (descriptor >= 0 && ioctl(descriptor, ROAMFS_REQUIRE_CHILD, get_required_inode(handle, name)) != 0) {
+	if (descriptor >= 0 && ioctl(descriptor, ROAMFS_REQUIRE_CHILD, get_required_inode(handle, directory, name)) != 0) {
 		end_requirement(descriptor);
 		return -1;
 	}

@@ -124,9 +124,6 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	if fs.internalNames.isInternal(request) {
 		return volume.GetErrno(fs.internalNames.serveRequest(request))
 	}
-	if fs.internalNames.isRootSearch(request) {
-		return volume.GetErrno(fs.serveRootSearch(request))
-	}
 	if operation.locksDirectory {
 		fs.cache.AddLocker(id, 1)
 		defer fs.cache.AddLocker(id, -1)
@@ -143,6 +140,9 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 		err = operation.serve(fs, request)
 	}
 	errno := volume.GetErrno(err)
+	if errno == syscall.EHOSTUNREACH && fs.internalNames.isRootSearch(request) {
+		return volume.GetErrno(fs.serveRootSearch(request))
+	}
 	if errno == syscall.EHOSTUNREACH && (message.Opcode == fusedev.OpLookup || message.Opcode == fusedev.OpGetattr) {
 		fs.journals.recordRefusal(request)
 	}

@@ -96,8 +96,8 @@ func (names *internalNames) isRootSearch(request request) bool {
 	return isRegistered
 }
 
-// serveRootSearch does not ask the root's owner, which may be unreachable. After the invalidation, the kernel
-// ignores the reply, and checks the mode that it has.
+// serveRootSearch follows a refusal. After the invalidation, the kernel ignores the reply, and checks the mode that it has.
+// It ignores the concurrent replies to other callers too, so this must not run while the root's owner answers.
 func (fs *fileSystem) serveRootSearch(request request) error {
 	fusedev.NewOutput[fuse.AttrOut](request.Request).Attr = fuse.Attr{Ino: fragment.RootID, Mode: syscall.S_IFDIR, Nlink: 2}
 	return fs.device.InvalidateAttributes(fuse.FUSE_ROOT_ID)

@@ -2,7 +2,7 @@
 
 A call can take over 10 s while other mounts take their turns on its file (bug 610), or when a node fails while a
 mount is dead (611). A refusal can be late when a node fails while a link flaps (607). A few calls can fail without effect
-while other mounts change the size of their file (314). Each other violation is a new bug.
+on the files whose size other mounts change (314). Each other violation is a new bug.
 With --control the run has only the general profile.
 """
 import json
