@@ -233,6 +233,9 @@ func (host *Host) Receive(node uint32, payload []byte) error {
 // SetPeers replaces the nodes of the site.
 func (host *Host) SetPeers(nodes []uint32) { host.node.SetPeers(nodes) }
 
+// SetRemovedPeers calls core.Node.SetRemovedPeers.
+func (host *Host) SetRemovedPeers(nodes []uint32) { host.node.SetRemovedPeers(nodes) }
+
 // SetPlacement sets the nodes that should hold group; see core.Node.SetPlacement.
 func (host *Host) SetPlacement(group uint32, nodes []uint32) { host.node.SetPlacement(group, nodes) }
 

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -143,5 +144,37 @@ func TestNodesThatMissedARestoreYieldToTheNodesThatTheyHaveRemoved(t *testing.T)
 	}
 	stopNodes(t, c, keepDisk, 1, 2)
 	startNodes(c, 1, 2, 3)
+	newTestMount(c, 1).verifyFiles(t, files)
+}
+
+func TestRemovedNodesThatMissedARestoreDoNotSuspendTheSite(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodesPerSite: 5, ShardCount: 1})
+	stopNodes(t, c, copyToBackup, 1, 2, 3, 4, 5)
+	startNodes(c, 1, 2, 3, 4, 5)
+	newTestMount(c, 1).saveFiles(t, 1)
+	time.Sleep(2 * time.Second) // Each node stores the run of the site history.
+	stopNodes(t, c, keepDisk, 1, 2, 3, 4, 5)
+	stopNodes(t, c, parkDisk(func(path string) error { return os.Rename(path+".witness", path+".old-witness") }), 1, 2)
+	stopNodes(t, c, restoreBackup, 1, 2, 3, 4, 5)
+	startNodes(c, 1, 2, 3, 4, 5)
+	requireNoError(t, c.Admin.AcceptDisks(t.Context(), 1))
+	c.WaitUntilHealthy()
+	for number := uint32(1); number <= 2; number++ {
+		requireNoError(t, errors.Join(c.Admin.DrainNode(t.Context(), 1, number, func(int) {}), c.Admin.RemoveNode(t.Context(), 1, number)))
+		_ = c.WaitForNodeExit(number) // It reports its removal.
+	}
+	stopNodes(t, c, keepDisk, 3, 4, 5)
+	startNodes(c, 3, 4, 5)
+	files := newTestMount(c, 1).saveFiles(t, 3)
+	stopNodes(t, c, func(path string) error {
+		return errors.Join(unparkDisk(path), os.Rename(path+".old-witness", path+".witness"))
+	}, 1, 2)
+	startNodes(c, 1, 2)
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(testResendInterval) {
+		if suspension := c.Admin.GetSiteStatus(t.Context(), 1).Suspension; strings.Contains(suspension, "has seen a state") {
+			t.Fatalf("the site is suspended: %s", suspension)
+		}
+	}
 	newTestMount(c, 1).verifyFiles(t, files)
 }

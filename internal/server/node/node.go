@@ -258,6 +258,7 @@ func (node *Node) openHost(config *Config) (err error) {
 	})
 	if err == nil {
 		node.closers = append(node.closers, node.host.Close)
+		node.host.SetRemovedPeers(node.watcher.GetMap().RemovedNodes)
 		node.applyPlacements(node.watcher.GetMap())
 	}
 	return err

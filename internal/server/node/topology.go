@@ -161,6 +161,7 @@ func (node *Node) applyTopology(previous *topology) {
 	current := node.topology.Load()
 	node.gateway.SetCluster(current.config)
 	node.host.SetPeers(node.listSiteNodes())
+	node.host.SetRemovedPeers(node.watcher.GetMap().RemovedNodes)
 	node.lan.pool.RetainNodes(func(number uint32) bool { return current.lanAddresses[number] != "" })
 	sites := current.config.GetSiteNumbers()
 	if slices.Equal(sites, previous.config.GetSiteNumbers()) {

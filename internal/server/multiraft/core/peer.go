@@ -14,8 +14,9 @@ import (
 type peer struct {
 	snapshotCount int // the snapshots that are being sent to it
 
-	node     uint32
-	isListed bool // is one of the configured peers
+	node      uint32
+	isListed  bool // is one of the configured peers
+	isRemoved bool // the site map lists it as removed
 
 	// record is the newest state of its disk that the peer has reported. Only a descendant replaces it.
 	record           DiskPosition
@@ -46,6 +47,18 @@ func (node *Node) setPeers(nodes []uint32) {
 			node.getPeer(number).isListed = true
 		}
 	}
+}
+
+// SetRemovedPeers replaces the nodes that the site map lists as removed.
+func (node *Node) SetRemovedPeers(nodes []uint32) {
+	node.runStep(func() {
+		for _, remote := range node.peers {
+			remote.isRemoved = false
+		}
+		for _, number := range nodes {
+			node.getPeer(number).isRemoved = true
+		}
+	})
 }
 
 // getPeer returns the peer with number, which it creates if necessary.

@@ -213,6 +213,10 @@ func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAcce
 	if verdict.RunId != own.runID || own.phase == phaseRenewing || isOvertaken {
 		return
 	}
+	// A removed node may have missed a restore. Its verdict counts only if its own disk was restored without this node.
+	if remote.isRemoved && !verdict.HasMissedRestore {
+		return
+	}
 	if own.incarnation == emptyIncarnation && envelope.SiteFingerprint != own.siteFingerprint {
 		if envelope.Incarnation == emptyIncarnation {
 			return // Neither node can know whose initial groups are right.
