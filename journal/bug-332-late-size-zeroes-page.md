@@ -29,7 +29,7 @@ A LOOKUP lowers an uncertain size with the mount's own lookups. No run showed ze
 
 One of the first 16 runs had a `link` fail with `ENOENT`, as in 408. By the code, a lookup of the size could store the count of an unlink in progress if an outdated reply preceded it, so the extra link now begins with the request.
 
-**What remains.** A reply that precedes a file's first READ relies on that wait, which ends after 250 ms.
+**What remains.** A reply that precedes a file's first READ relies on that wait, which ends after 250 ms. Since [340](bug-340-append-after-own-chmod.md), so does one for an uncontended file that is open with `O_APPEND`.
 
 **Cost.** `link`, `chmod`, `chown` and `utimes` drop the pages of such a file. The median of `link` and `unlink` at the owner's site rose from 10 to 60 ms, in one run.
 

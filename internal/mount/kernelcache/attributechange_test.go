@@ -39,10 +39,11 @@ func TestImposedSizeIsTheMarkerIfALateReplyCouldZeroAPage(t *testing.T) {
 		updateNode func(*node)
 		expected   uint64
 	}{
-		"read-only file":   {func(*node) {}, size},
-		"file with stores": {func(node *node) { node.pages.storerCount = 1 }, SizeMarker},
-		"contended file":   {func(node *node) { node.contendedUntil = getNow().addDuration(time.Hour) }, SizeMarker},
-		"ignored decrease": {func(node *node) { node.pages.size.excessSize = SizeMarker }, SizeMarker},
+		"read-only file":    {func(*node) {}, size},
+		"file with stores":  {func(node *node) { node.pages.storerCount = 1 }, SizeMarker},
+		"file with appends": {func(node *node) { node.pages.storerCount, node.pages.restoration.appenderCount = 1, 1 }, size},
+		"contended file":    {func(node *node) { node.contendedUntil = getNow().addDuration(time.Hour) }, SizeMarker},
+		"ignored decrease":  {func(node *node) { node.pages.size.excessSize = SizeMarker }, SizeMarker},
 	} {
 		t.Run(name, func(t *testing.T) {
 			file := openLeasedFile(size)
@@ -55,6 +56,18 @@ func TestImposedSizeIsTheMarkerIfALateReplyCouldZeroAPage(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestImposedMarkerFollowsAWaitingFill(t *testing.T) {
+	file := openLeasedFile(100)
+	waiting := &fill{waitingSince: getNow(), wakeup: make(chan struct{}, 1)}
+	file.cache.updateNode(file.id, func(node *node) { node.pages.size.announced, node.pages.fills = SizeMarker, []*fill{waiting} })
+	file.cache.PrepareImposedSize(new(file.buildAttributes()), 0)
+	file.cache.updateNode(file.id, func(node *node) {
+		if delay := time.Duration(node.pages.size.misplacedAt - waiting.waitingSince); delay < fillTimeout {
+			t.Errorf("the reply delayed the lookups of an unfinished READ after %v, expected at least %v", delay, fillTimeout)
+		}
+	})
 }
 
 func (*leasedFile) RaiseSize(uint64, uint64) error { return nil }

@@ -201,6 +201,7 @@ func (cache *Cache) KeepKernelSize(file uint64, thread uint32, resultSize uint64
 // PrepareImposedSize sets the size of attributes for the reply to thread's LINK or SETATTR, which the kernel stores even after
 // a later size. Only the marker then zeroes no bytes, so a file for which needsMarkerInReply is true is revoked first.
 func (cache *Cache) PrepareImposedSize(attributes *volume.Attributes, thread uint32) {
+	cache.serveWaitingReaders(attributes.ID) // Each marker delays their lookups by settleDuration.
 	for file, resultSize := attributes.ID, attributes.Size; ; {
 		attributes.Size = cache.KeepKernelSize(file, thread, resultSize)
 		var needsMarker bool
@@ -216,10 +217,11 @@ func (cache *Cache) PrepareImposedSize(attributes *volume.Attributes, thread uin
 }
 
 // needsMarkerInReply reports whether the pages of file are in use, and either can be written back or are likely to get another size.
+// An append would take the marker as its position, so with an appender the first reason does not count: a recall waits for the thread.
 func (file *node) needsMarkerInReply() bool {
 	pages := &file.pages
 	isUsed := pages.userCount > 0 && (pages.filledAt != 0 || len(pages.fills) > 0)
-	return isUsed && (pages.storerCount > 0 || getNow() < file.contendedUntil || pages.size.isUncertain())
+	return isUsed && (pages.storerCount > 0 && pages.restoration.appenderCount == 0 || getNow() < file.contendedUntil || pages.size.isUncertain())
 }
 
 // recordImposedSize records a reply whose size the kernel applies at an unknown time, with or without a
