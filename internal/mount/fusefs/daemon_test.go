@@ -35,6 +35,8 @@ const (
 	noSharedMappingVariable = "ROAMFS_TEST_NO_SHARED_MAPPING"
 	// directReadsVariable selects the default of Mount.HasCachedReads. The other mode is the harder one.
 	directReadsVariable = "ROAMFS_TEST_DIRECT_READS"
+	// longLeaseVariable makes each lease outlast the test.
+	longLeaseVariable = "ROAMFS_TEST_LONG_LEASE"
 )
 
 func TestMain(m *testing.M) {
@@ -110,6 +112,9 @@ func runDaemon(mountPoint string) error {
 		return err
 	}
 	daemon.backend = &memoryBackend{invalidator: mount.cache, names: map[string]uint64{}, files: map[uint64]*memoryFile{}, leased: map[uint64]bool{}, expiries: map[uint64]clock.Instant{}}
+	if os.Getenv(longLeaseVariable) != "" {
+		daemon.backend.leaseExtension = time.Minute
+	}
 	daemon.fs = newFileSystem(mount, databaseBackend{daemon.backend})
 	mount.cache.SetBackend(lookupCounter{cacheBackend{daemon.backend, daemon.fs}, &daemon.lookupCount})
 	if err := rpc.Register(daemon); err != nil {

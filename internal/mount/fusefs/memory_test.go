@@ -28,6 +28,7 @@ const cutOffDelay = 3 * memoryLeaseDuration / 2
 type memoryBackend struct {
 	Backend
 	invalidator            volume.Invalidator
+	leaseExtension         time.Duration
 	syncCount, demandCount atomic.Int64
 	// turn orders remote changes and AcquireReadLease.
 	turn                 sync.Mutex
@@ -62,7 +63,7 @@ func (backend *memoryBackend) getExpiryLocked(id uint64) clock.Instant {
 	if id == backend.recalled || backend.contention.DemandDelay != 0 && !backend.leased[id] && !fragment.IsDirectory(id) {
 		return 0
 	}
-	backend.leased[id], backend.expiries[id] = true, clock.Now().Add(memoryLeaseDuration)
+	backend.leased[id], backend.expiries[id] = true, clock.Now().Add(memoryLeaseDuration+backend.leaseExtension)
 	return backend.expiries[id]
 }
 
