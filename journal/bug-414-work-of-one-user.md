@@ -33,3 +33,5 @@ The guess that only paged replies could help was wrong. A holder still gets all 
 The end of a session with 524,288 leases, and the rebuilding of a large directory after the loss of a site, also run in one step. They were not measured.
 
 **Tests:** `TestInspectOfHardLinksIsBounded`, `TestResolvePath`, `TestLocksAndAttributeChangesOfALargeFileTransferNoSlices`, and the scripts of this bug in `test/bugs`.
+
+`clients/many_slices_delay_local_saves` failed once with seven clusters on 14 cores (Linux 7.3.0): a save beside the first writes of new clients took 1.18 s, and the limit is 1 s. On the idle machine it took 0.36 to 0.68 s in three runs.
