@@ -161,8 +161,7 @@ func TestRenameOfAnUnknownThreadIsNotTakenForOneOfHardLinks(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can create a PID namespace")
 	}
-	t.Parallel()
-	mount := startMount(t, otherNamespaceSetting)
+	mount := startMount(t, otherNamespaceSetting) // The test is not parallel, since the remote rename must fall within the delay.
 	source := mount.addFile("source", "job")
 	mount.getSize("other")
 	mount.addFile("other", "") // Names get no timeout after a recall.
