@@ -108,7 +108,7 @@ func runHot(ctx context.Context, config Options) (Result, error) {
 // createThreadDirectories creates a uniquely named directory under root with one
 // subdirectory per thread, and returns the subdirectories relative to root.
 func createThreadDirectories(root, prefix string, threadCount int) ([]string, error) {
-	parent := fmt.Sprintf("%s-%d-%d", prefix, os.Getpid(), time.Now().UnixNano())
+	parent := fmt.Sprintf("%s-%d-%d", prefix, os.Getpid(), rand.Uint64())
 	directories := make([]string, threadCount)
 	for index := range directories {
 		directories[index] = fmt.Sprintf("%s/thread%03d", parent, index)
