@@ -31,6 +31,7 @@ type fileSystem struct {
 	files          handleTable[openFile]
 	directories    handleTable[openDirectory]
 	journals       *journalChecks
+	repositories   repositoryUsers
 	refresher      permissionRefresher
 	retries        retryTracker
 	removals       removalRun
@@ -108,6 +109,7 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 		retries:    retryTracker{retries: map[uint32]retry{}},
 		mappings:   writeback.New(pageCache{mount.cache, mount.device}, writeback.DefaultLimits),
 		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(), journals: newJournalChecks(),
+		repositories: repositoryUsers{isRefused: map[processID]map[uint64]bool{}},
 	}
 	fs.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: fs.device.UseOwnMount, GetPath: fs.cache.GetKernelPath})
 	fs.device.SetRetainedEntry(fs.internalNames.directoryName, func(rootPath string) (int, error) { return fs.internalNames.openDirectory(rootPath, unix.O_PATH) })
@@ -143,13 +145,21 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	if errno == syscall.EHOSTUNREACH && fs.internalNames.isRootSearch(request) {
 		return volume.GetErrno(fs.serveRootSearch(request))
 	}
-	if errno == syscall.EHOSTUNREACH && (message.Opcode == fusedev.OpLookup || message.Opcode == fusedev.OpGetattr) {
-		fs.journals.recordRefusal(request)
+	if errno == syscall.EHOSTUNREACH && !errors.Is(err, errReferencesUnknown) {
+		fs.recordRefusal(request)
 	}
 	if errno == syscall.ESTALE && !errors.Is(err, errLookUpAgain) {
 		fs.retries.recordRetry(message.Pid, "")
 	}
 	return errno
+}
+
+// recordRefusal precedes the reply. It informs the checks for programs that take a refused path for a missing one.
+func (fs *fileSystem) recordRefusal(request request) {
+	fs.repositories.recordRefusal(request.Pid)
+	if request.Opcode == fusedev.OpLookup || request.Opcode == fusedev.OpGetattr {
+		fs.journals.recordRefusal(request)
+	}
 }
 
 // finishGrant makes the timeouts of the reply safe against a delay in writing it.

@@ -74,14 +74,19 @@ func (fs *fileSystem) recordLockResult(request request, lock *pb.Lock, err error
 	}
 }
 
-// addLock reports false for the downgrade of an exclusive lock, which no check of the journal follows.
+// addLock reports whether the lock is unverified. No check of the journal follows the downgrade of an exclusive lock. But a recovery
+// repeats its stat under that lock, and after a refusal it downgrades without a rollback.
 func (checks *journalChecks) addLock(request request, lock *pb.Lock) bool {
 	checks.mutex.Lock()
 	defer checks.mutex.Unlock()
 	if checks.locks[request.id] == nil {
 		checks.locks[request.id] = map[uint64]*sharedLock{}
-	} else if checks.locks[request.id][lock.Owner] != nil {
-		return false
+	} else if held := checks.locks[request.id][lock.Owner]; held != nil {
+		if refusal, _ := checks.refusals.Peek(request.Pid); held.upgradeNumber == 0 || refusal < held.upgradeNumber {
+			return false
+		}
+		held.isVerified.Store(false)
+		return true
 	}
 	checks.locks[request.id][lock.Owner] = &sharedLock{thread: request.Pid, process: lock.Pid, eventNumber: checks.eventCount.Add(1)}
 	return true

@@ -45,6 +45,8 @@ func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
 	}
 	lock := func() { setLock(database, unix.F_RDLCK, sqliteSharedStart) }
 	unlock := func() { setLock(database, unix.F_UNLCK, sqliteSharedStart) }
+	upgrade := func() { setLock(database, unix.F_WRLCK, sqliteSharedStart) }
+	write := func() { _, _ = database.WriteAt([]byte("h"), 0) }
 	refuse := func() { _, _ = os.Stat(mount.getPath(refusedName)) }
 	read := func() { _, _ = database.ReadAt(make([]byte, 1), 0) }
 	stat := func() { _, _ = database.Stat() }
@@ -67,6 +69,9 @@ func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
 		"refused journal":             {[]func(){stat, lock, refuse}, syscall.EHOSTUNREACH},
 		"stat of another process":     {[]func(){lock, inOtherProcess, refuse, inOtherProcess}, syscall.EHOSTUNREACH},
 		"lock of another thread":      {[]func(){inOtherThread(lock), refuse}, syscall.EHOSTUNREACH},
+		"refusal in a recovery":       {[]func(){lock, stat, upgrade, stat, refuse, lock}, syscall.EHOSTUNREACH},
+		"refusal before a commit":     {[]func(){lock, stat, upgrade, refuse, write, lock}, nil},
+		"refusal before an upgrade":   {[]func(){lock, stat, refuse, upgrade, lock}, nil},
 		"missing journal":             {[]func(){refuse, lock, func() { mount.getSize("missing") }}, nil},
 		"refusal of another thread":   {[]func(){lock, inOtherThread(refuse)}, nil},
 		"refusal after a read":        {[]func(){lock, read, refuse}, nil},

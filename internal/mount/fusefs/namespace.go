@@ -143,6 +143,8 @@ func (fs *fileSystem) removeName(request request) error {
 	remove := fs.backend.Unlink
 	if request.Opcode == fusedev.OpRmdir {
 		remove = fs.backend.RemoveDirectory
+	} else if err := fs.checkRepositoryRemoval(request, kernelName); err != nil {
+		return err
 	}
 	fs.cache.BeginUnlink(child)
 	err := remove(volume.WithRemovedChild(fs.applyRequiredChild(uninterruptible, request), child), request.getCaller(), name.Directory, name.Name)
@@ -185,6 +187,9 @@ func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNod
 		fs.retries.recordRetry(request.Pid, "") // As in mayNeedRetry.
 	}
 	if err := fs.beginMutation(request, source, target); err != nil {
+		return err
+	}
+	if err := fs.checkRepositoryRename(request, to); err != nil {
 		return err
 	}
 	moves := []dentryMove{{from: from, to: to}}

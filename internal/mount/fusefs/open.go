@@ -53,6 +53,7 @@ func isReadOnly(flags uint32) bool {
 
 func (fs *fileSystem) openFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.OpenIn](request.Request)
+	fs.recordRepositoryOpen(request)
 	grant := fs.cache.BeginGrant()
 	handle, attributes, err := fs.openInode(request, request.id, input.Flags)
 	if err != nil {

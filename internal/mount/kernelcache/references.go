@@ -93,6 +93,9 @@ func (table *dentryTable) getOutdatedTime(nodeID uint64) instant {
 // GetDentryNodeID returns the node ID that the kernel was last given for name, or 0.
 func (cache *Cache) GetDentryNodeID(name Name) uint64 { return cache.dentries.getNodeID(name) }
 
+// ListDentries returns the names under which the kernel has nodeID, the latest one last.
+func (cache *Cache) ListDentries(nodeID uint64) []Name { return cache.dentries.listNames(nodeID) }
+
 // HasDentry reports whether the kernel was last given the fragment child for name.
 func (cache *Cache) HasDentry(name Name, child uint64) bool {
 	return cache.GetFragmentID(cache.dentries.getNodeID(name)) == child

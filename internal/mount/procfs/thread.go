@@ -3,6 +3,7 @@
 package procfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -60,6 +61,22 @@ func (thread Thread) ReadWhenAsleep(name string, timeout time.Duration) (string,
 			return content, err
 		}
 	}
+}
+
+// ReadStartTime returns the start of thread, in clock ticks since the boot.
+func (thread Thread) ReadStartTime() (uint64, error) {
+	const startTimeIndex = 19 // Among the fields after the name, which may contain any character.
+	content, err := thread.ReadFile("stat")
+	if fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:]); len(fields) > startTimeIndex {
+		return strconv.ParseUint(fields[startTimeIndex], 10, 64)
+	}
+	return 0, cmp.Or(err, io.ErrUnexpectedEOF)
+}
+
+// HasEnded reports whether the thread that began at startTime is known to have ended.
+func (thread Thread) HasEnded(startTime uint64) bool {
+	current, err := thread.ReadStartTime()
+	return errors.Is(err, os.ErrNotExist) || err == nil && current != startTime
 }
 
 // Status is the content of the file "status". It is empty if that cannot be read.

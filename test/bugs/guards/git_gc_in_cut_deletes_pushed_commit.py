@@ -5,17 +5,12 @@ The objects' times are set back by three weeks, because gc keeps those of the la
 """
 import glob
 import os
-import subprocess
 import time
 
+from git_common import run_git
 from guards_common import *
 
 OBJECT_AGE_SECONDS = 21 * 86400
-
-
-def run_git(directory, *arguments, check=True):
-    return subprocess.run(["git", "-C", directory, "-c", "user.name=artist", "-c", "user.email=artist@example.com", *arguments],
-                          capture_output=True, text=True, check=check)
 
 
 def push_commit(work_tree, repository, branch):

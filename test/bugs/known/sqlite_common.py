@@ -8,11 +8,15 @@ SET_SYSTEM_CALL_TYPE = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_
 SET_SYSTEM_CALL_INDEX = 18  # Index of xSetSystemCall among the 64-bit words of sqlite3_vfs.
 
 
-def set_unlink_hook(hook):
+def set_system_call_hook(name, hook):
     library = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
     library.sqlite3_vfs_find.restype = ctypes.POINTER(ctypes.c_void_p)
     vfs = library.sqlite3_vfs_find(None)
-    assert SET_SYSTEM_CALL_TYPE(vfs[SET_SYSTEM_CALL_INDEX])(vfs, b"unlink", hook) == 0, "xSetSystemCall failed"
+    assert SET_SYSTEM_CALL_TYPE(vfs[SET_SYSTEM_CALL_INDEX])(vfs, name, hook) == 0, "xSetSystemCall failed"
+
+
+def set_unlink_hook(hook):
+    set_system_call_hook(b"unlink", hook)
 
 
 def run_statements(path, *statements):

@@ -1,0 +1,160 @@
+package fusefs
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"sync"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
+)
+
+// Git takes refs, reflogs and work trees that it cannot read for absent, and prunes what only they refer to. The process that prunes
+// has read them itself, or through a child. So a refusal of either makes the pruning fail too, in each repository that the process had
+// opened by then, and also after the heal (journal/bug-742-git-gc-in-cut.md).
+
+// maxPrunedDepth is the largest number of directories in a path that the two patterns match.
+const maxPrunedDepth = 4
+
+// The patterns match the paths, relative to a repository, that pruning removes and that it replaces. A commit does neither.
+var (
+	prunedByRemoval = regexp.MustCompile(`^((lfs/)?objects/([0-9a-f]{2}/){1,2}[0-9a-f]{38,64}|` +
+		`objects/pack/[^./]+\.(pack|idx|rev|bitmap|promisor|mtimes)|worktrees/[^/]+/(HEAD|index|gitdir|commondir)|shallow)$`)
+	prunedByRename = regexp.MustCompile(`^((worktrees/[^/]+/)?logs/HEAD|shallow)$`)
+)
+
+var errReferencesUnknown = fmt.Errorf("a request was refused since the process has opened this Git repository: %w", syscall.EHOSTUNREACH)
+
+// processID is unique although PIDs are reused. The zero value stands for all processes that /proc does not show.
+type processID struct {
+	pid       uint32
+	startTime uint64
+}
+
+func getProcessID(pid uint32) processID {
+	if startTime, err := procfs.Thread(pid).ReadStartTime(); err == nil {
+		return processID{pid, startTime}
+	}
+	return processID{}
+}
+
+// repositoryUsers knows the processes that have opened a Git repository.
+type repositoryUsers struct {
+	mutex sync.Mutex
+	// isRefused tells whether a refusal has followed the open, by process and by the fragment of the repository's directory.
+	isRefused map[processID]map[uint64]bool
+	// liveCount is the length of isRefused after the latest removal of ended processes.
+	liveCount int
+}
+
+// isRepositoryFile reports whether each Git process begins by opening name. A directory without it is no repository.
+func isRepositoryFile(name string) bool { return name == "HEAD" || name == "config" }
+
+// recordRepositoryOpen takes each OPEN.
+func (fs *fileSystem) recordRepositoryOpen(request request) {
+	for _, name := range fs.cache.ListDentries(request.NodeId) {
+		if isRepositoryFile(name.Name) {
+			process, _ := GetProcess(request.Pid)
+			fs.repositories.addUser(getProcessID(process), fs.cache.GetFragmentID(name.DirectoryNodeID))
+		}
+	}
+}
+
+func (users *repositoryUsers) addUser(process processID, repository uint64) {
+	users.mutex.Lock()
+	defer users.mutex.Unlock()
+	if users.isRefused[process] == nil {
+		if len(users.isRefused) > 2*users.liveCount {
+			maps.DeleteFunc(users.isRefused, func(user processID, _ map[uint64]bool) bool { return procfs.Thread(user.pid).HasEnded(user.startTime) })
+			users.liveCount = len(users.isRefused)
+		}
+		users.isRefused[process] = map[uint64]bool{}
+	}
+	if !users.isRefused[process][repository] {
+		users.isRefused[process][repository] = false
+	}
+}
+
+// recordRefusal must precede the reply to a request of thread that is refused.
+func (users *repositoryUsers) recordRefusal(thread uint32) {
+	process, parent := GetProcess(thread)
+	refused := []processID{getProcessID(process)}
+	if parentID := getProcessID(parent); parentID.pid != 0 {
+		refused = append(refused, parentID)
+	}
+	users.mutex.Lock()
+	defer users.mutex.Unlock()
+	for _, user := range refused {
+		for repository := range users.isRefused[user] {
+			users.isRefused[user][repository] = true
+		}
+	}
+}
+
+// checkRepositoryRemoval takes the UNLINK of name. The removal of a whole repository begins with HEAD, since listings are sorted.
+func (fs *fileSystem) checkRepositoryRemoval(request request, name kernelcache.Name) error {
+	if err := fs.checkPruning(request, name, prunedByRemoval); err != nil {
+		return err
+	}
+	if isRepositoryFile(name.Name) {
+		fs.clearRepositoryRefusal(request, name.DirectoryNodeID)
+	}
+	return nil
+}
+
+// checkRepositoryRename takes the rename to target. One to gc.pid begins a "git gc", which reads everything again. That ends the
+// refusal of a process that stands for many, such as smbd.
+func (fs *fileSystem) checkRepositoryRename(request request, target kernelcache.Name) error {
+	if target.Name == "gc.pid" {
+		fs.clearRepositoryRefusal(request, target.DirectoryNodeID)
+	}
+	return fs.checkPruning(request, target, prunedByRename)
+}
+
+func (fs *fileSystem) clearRepositoryRefusal(request request, nodeID uint64) {
+	fs.repositories.useRefusals(request.Pid, func(isRefused map[uint64]bool) {
+		if repository := fs.cache.GetFragmentID(nodeID); isRefused[repository] {
+			isRefused[repository] = false
+		}
+	})
+}
+
+// useRefusals calls use with the element of isRefused for the process of thread, which may be nil.
+func (users *repositoryUsers) useRefusals(thread uint32, use func(isRefused map[uint64]bool)) {
+	process, _ := GetProcess(thread)
+	user := getProcessID(process)
+	users.mutex.Lock()
+	defer users.mutex.Unlock()
+	use(users.isRefused[user])
+}
+
+// checkPruning fails if pattern matches the path of name in a repository for which the caller has a refusal.
+func (fs *fileSystem) checkPruning(request request, name kernelcache.Name, pattern *regexp.Regexp) (err error) {
+	if repository := fs.findRepository(name, pattern); repository != 0 {
+		fs.repositories.useRefusals(request.Pid, func(isRefused map[uint64]bool) {
+			if isRefused[repository] {
+				err = errReferencesUnknown
+			}
+		})
+	}
+	return err
+}
+
+// findRepository returns the highest directory from which the path of name matches pattern, or 0.
+func (fs *fileSystem) findRepository(name kernelcache.Name, pattern *regexp.Regexp) (repository uint64) {
+	path := name.Name
+	for range maxPrunedDepth + 1 {
+		if pattern.MatchString(path) {
+			repository = fs.cache.GetFragmentID(name.DirectoryNodeID)
+		}
+		parents := fs.cache.ListDentries(name.DirectoryNodeID)
+		if len(parents) == 0 {
+			break
+		}
+		name = parents[len(parents)-1]
+		path = name.Name + "/" + path
+	}
+	return repository
+}
