@@ -23,7 +23,7 @@ const MaxAtomicWrite = 16 << 20
 var lastLockOwner atomic.Uint64
 
 // File is an open file or directory, with the methods of os.File. It is safe for concurrent use. Every
-// read sees the latest write of any client. A call that gets no answer fails within five seconds.
+// read sees the latest write of any client. A call whose owner is unreachable fails as the package comment says.
 type File struct {
 	client *Client
 	path   string

@@ -65,7 +65,8 @@ func (client *Client) MkdirAll(ctx context.Context, path string, mode fs.FileMod
 	return client.useInode(ctx, "mkdir", path+"/", followLast, func(volume.Attributes) error { return nil })
 }
 
-// Remove removes a file or an empty directory. A file that is open stays usable until it is closed.
+// Remove removes a file or an empty directory. A file that is open stays usable until it is closed,
+// or gives ESTALE once the client that has it open has been silent for 90 s.
 func (client *Client) Remove(ctx context.Context, path string) error {
 	return client.useLocation(ctx, "remove", path, changeLast, func(found location) error {
 		if found.inode.ID == 0 {

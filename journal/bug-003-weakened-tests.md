@@ -16,6 +16,8 @@
 
 The independent tester of the checker's new rule for `fsync` after a refused `close` (a model) noted that it accepts `EIO` without a proof that bytes were lost. Both that rule and the one for a Go client's `Close` now need unsaved writes at the refused close, which is the standard of the other rules for `EIO`.
 One run then showed a true report that no recorded close explained: the `exec` of `roamfs move` had closed its copies of the descriptors in a cut. The rule counts that as a close.
+It is wider than the product needs, since only another mount's use can discard the bytes; `history/checker_excuses_errors` shows that. Seals start no program, and no longer count.
+The Go client's error names a file by its latest path, so the workload does not compare it with that of the refused close.
 
 Two mutants were no longer caught after the fixes of 602 and 604. `recall-outside-stager` now also removes the priority of a commit's move, which is a second safeguard against the same deadlock.
 `TestChangingDirectoryIsListedAndMoved` now requires that the first release succeeds, because one of eight attempts did so by chance without the safeguard.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/lab/shotbench"
 )
@@ -73,6 +74,7 @@ func parseOptions(commandName string, arguments []string) (shotbench.Options, er
 		flags.Var((*byteSize)(&config.Size), "size", "size of the file")
 		flags.BoolVar(&config.ReadMode, "read", false, "read and verify the file instead of writing it")
 	case shotbench.Coherence:
+		config.VisibilityTimeout = 30 * time.Second // Other file systems show a new file late.
 		flags.BoolVar(&config.KeepOpen, "keep-open", false, "also read through a descriptor opened before the overwrite")
 	}
 	for {

@@ -12,7 +12,6 @@ import (
 
 const (
 	coherenceFileSize = 4 * kibibyte
-	visibilityTimeout = 30 * time.Second
 	pollInterval      = 50 * time.Millisecond
 )
 
@@ -43,14 +42,14 @@ func (test *coherenceTest) getSceneSpec(directory string, version int) fileSpec 
 
 // waitUntilVisible polls readerRoot until it returns the content of spec.
 func (test *coherenceTest) waitUntilVisible(spec fileSpec, buffer []byte) error {
-	deadline := time.Now().Add(visibilityTimeout)
+	deadline := time.Now().Add(test.config.VisibilityTimeout)
 	for {
 		_, err := verifyFile(filepath.Join(test.readerRoot, spec.relativePath), spec, noByteLimit, buffer)
 		if err == nil {
 			return nil
 		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("initial file is not visible after %s: %w", visibilityTimeout, err)
+		if !time.Now().Before(deadline) {
+			return fmt.Errorf("initial file is not visible after %s: %w", test.config.VisibilityTimeout, err)
 		}
 		time.Sleep(pollInterval)
 	}

@@ -37,6 +37,8 @@ type Options struct {
 	SyncFiles   bool
 	ReadMode    bool
 	KeepOpen    bool
+	// VisibilityTimeout is how long Coherence polls for its initial files. With 0, the first read must return them.
+	VisibilityTimeout time.Duration
 }
 
 type command struct {

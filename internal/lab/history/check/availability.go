@@ -134,7 +134,7 @@ func (c *checker) canReportLossAfterClose(operation *history.Operation) bool {
 // mayHaveRefusedClose reports whether command started a program while a fault could separate sync from its owner.
 // The program's exec closes its copies of the open descriptors, and nothing records the results.
 func (c *checker) mayHaveRefusedClose(command, sync *history.Operation) bool {
-	return (command.Kind == history.KindMove || command.Kind.IsCommand()) && slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
+	return command.Kind == history.KindMove && slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
 		return canSeparateFromOwner(fault, sync) && isDuringFault(fault, command.CallNs, command.ReturnNs)
 	})
 }
