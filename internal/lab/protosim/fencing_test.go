@@ -249,3 +249,19 @@ func TestOnlyOneLeaderWaitsForADeadMount(t *testing.T) {
 		changer.checkDuration("the change", time.Second, func() { changer.expectSuccess("save", changer.saveFile(file, true)) })
 	})
 }
+
+func TestMountThatAnswersLateKeepsItsWriteLease(t *testing.T) {
+	for _, writerSite := range []uint32{1, 2} {
+		for _, delay := range []time.Duration{600 * time.Millisecond, 2 * lease.Duration} {
+			runScenario(t, func(sim *simulation) {
+				reader, writer, files := sim.startLeasedFiles(writerSite)
+				writer.receiveDelay = delay
+				reader.startTask(func() { reader.readFragment(files[0], query{}) })
+				sim.runFor(4 * lease.Duration)
+				sim.requireWriter(files[0], writer)
+				writer.crashProcess()
+				sim.waitUntil("the dead mount is fenced", lease.Duration+time.Second, func() bool { return sim.listStored()[files[0]].Writer == nil })
+			})
+		}
+	}
+}

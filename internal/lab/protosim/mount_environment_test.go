@@ -3,6 +3,7 @@ package protosim
 import (
 	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -14,6 +15,9 @@ func (*mount) ListVoters(shard uint32) []uint32    { return listVoters(shard) }
 func (*mount) HasUnreadBytes(uint32) bool          { return false }
 func (*mount) DescribeSilentShard(uint32) string   { return "no leader answers" }
 func (*mount) LogRefusal(uint64, uint32, string)   {}
+
+// GetLastReceipt reports none, because no simulated node is overloaded.
+func (*mount) GetLastReceipt(uint32) clock.Instant { return 0 }
 
 func (mount *mount) IsConnected(number uint32) bool {
 	node := mount.site.nodes[number-1]
@@ -45,7 +49,7 @@ func (mount *mount) deliverMessage(node uint32, message *pb.Message) {
 		mount.sim.reportViolation("mount %d got the invalid message %v: %v", mount.id, message, err)
 	}
 	if !mount.isIsolated {
-		mount.scheduleEvent(0, func() { mount.session.Receive(nodeSender{mount, node}, message) })
+		mount.scheduleEvent(mount.receiveDelay, func() { mount.session.Receive(nodeSender{mount, node}, message) })
 	}
 }
 

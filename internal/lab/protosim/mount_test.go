@@ -51,6 +51,8 @@ type mount struct {
 	kernelCache    map[uint64][]kernelEntry
 	// returnedVersions has the highest version of each fragment that a read has returned.
 	returnedVersions map[uint64]uint64
+	// receiveDelay is how long each message waits unread, as in an overloaded process.
+	receiveDelay time.Duration
 }
 
 func (sim *simulation) startMount(siteNumber uint32, cacheBytes int) *mount {

@@ -70,6 +70,18 @@ func (env *environment) HasUnreadBytes(node uint32) bool {
 	return conn != nil && conn.HasUnreadBytes()
 }
 
+func (env *environment) GetLastReceipt(node uint32) (lastReceipt clock.Instant) {
+	if report, _ := env.connection.getNodeReport(node); !report.isUsable() {
+		return 0
+	}
+	for _, lane := range []transport.Lane{transport.LaneControl, laneHeartbeat} {
+		if conn := env.connection.getPeer(node, lane).GetConn(); conn != nil {
+			lastReceipt = max(lastReceipt, conn.GetLastReceipt())
+		}
+	}
+	return lastReceipt
+}
+
 func (env *environment) DescribeSilentShard(shard uint32) string {
 	return env.connection.describeSilentShard(shard)
 }

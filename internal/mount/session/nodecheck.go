@@ -32,6 +32,10 @@ type nodeReport struct {
 	checkedConn *transport.Conn
 }
 
+func (report nodeReport) isUsable() bool {
+	return report.suspension == "" && report.mismatch == nil && !report.hasOtherHistory
+}
+
 // errDataLost lasts until the site's previous disks return: the inode numbers that the process has handed out may name other files.
 var errDataLost = errors.New("the site was emptied or restored from a backup while this mount was running: mount again")
 
@@ -71,7 +75,7 @@ func (connection *Connection) checkSiteUpdate(conn *transport.Conn, payload []by
 	}
 	connection.nodeReports.Store(node, report)
 	// The map and the terms of another history would hide those of the known one.
-	return update.Suspension == "" && report.mismatch == nil && !report.hasOtherHistory, report.mismatch
+	return report.isUsable(), report.mismatch
 }
 
 // followHistory reports whether history continues the known one, or is an earlier state of it.

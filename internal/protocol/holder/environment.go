@@ -34,6 +34,8 @@ type Network interface {
 	// IsConnected reports whether the heartbeats to node have a connection, and HasUnreadBytes whether answers wait in it.
 	IsConnected(node uint32) bool
 	HasUnreadBytes(node uint32) bool
+	// GetLastReceipt returns when node has last sent anything, also a mere acknowledgement, or 0 if the node does not serve this mount.
+	GetLastReceipt(node uint32) clock.Instant
 	// HasRequestConnection reports whether requests to node have a connection. A mount keeps one to each node.
 	HasRequestConnection(node uint32) bool
 	// DescribeSilentShard returns the cause of a refusal by a shard that does not answer.

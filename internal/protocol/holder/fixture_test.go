@@ -26,6 +26,8 @@ type fixture struct {
 	session *Session
 	sent    []*pb.Message
 	elapsed time.Duration
+	// lastReceipt is the result of GetLastReceipt.
+	lastReceipt clock.Instant
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -49,6 +51,8 @@ func (*fixture) LogRefusal(uint64, uint32, string) {}
 func (*fixture) GetNode() uint32                   { return 1 }
 func (*fixture) GetRecallWait(uint64) func()       { return nil }
 func (*fixture) InvalidateFragments([]uint64)      {}
+
+func (site *fixture) GetLastReceipt(uint32) clock.Instant { return site.lastReceipt }
 
 func (site *fixture) Send(_ uint32, message *pb.Message) { site.sent = append(site.sent, message) }
 func (site *fixture) SendAnswer(message *pb.Message)     { site.Send(1, message) }

@@ -43,6 +43,8 @@ type shard struct {
 	silentSince clock.Instant
 	// lastAnswer is the time of that answer, or 0.
 	lastAnswer clock.Instant
+	// lastLeadership is the latest receipt, during a silence, from the node that was the announced leader.
+	lastLeadership clock.Instant
 	// isUnreachable is true from the refusal of the requests until the next answer.
 	isUnreachable bool
 	lastUse       clock.Instant

@@ -7,6 +7,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -151,6 +152,12 @@ func (shard *shard) checkSilenceLocked(current tick) time.Duration {
 	}
 	shard.silentSince = min(shard.silentSince.Add(current.pause), current.now)
 	silence := current.now.Sub(shard.silentSince)
+	if announced := shard.env.GetLeader(shard.number); announced != 0 && silence >= reconnectDelay {
+		shard.lastLeadership = max(shard.lastLeadership, shard.env.GetLastReceipt(announced))
+	}
+	if outage.IsOverloaded(current.now, shard.silentSince, shard.lastLeadership) {
+		return silence
+	}
 	// The timeout starts at the latest answer, but at most one heartbeat interval before silentSince.
 	if min(silence+lease.RenewalInterval, current.now.Sub(cmp.Or(shard.lastAnswer, shard.silentSince))) < fragment.RefusalTimeout {
 		if silence >= reconnectDelay && len(shard.requests) > 0 && !shard.isMajorityConnected() {

@@ -1,5 +1,5 @@
 // Package outage adds up the short outages of a link that flaps. Each contact would otherwise restart the
-// timeout of a call that needs many round trips.
+// timeout of a call that needs many round trips. It also distinguishes an overloaded shard from a failed one.
 package outage
 
 import (

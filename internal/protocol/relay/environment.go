@@ -24,6 +24,7 @@ func (*environment) GetLeader(uint32) uint32                { return leaderNode 
 func (*environment) ListVoters(uint32) []uint32             { return []uint32{leaderNode} }
 func (*environment) IsConnected(uint32) bool                { return true }
 func (*environment) HasRequestConnection(uint32) bool       { return true }
+func (*environment) GetLastReceipt(uint32) clock.Instant    { return 0 }
 func (*environment) HasUnreadBytes(uint32) bool             { return false }
 func (*environment) DescribeSilentShard(uint32) string      { return "" }
 func (*environment) LogRefusal(uint64, uint32, string)      {}

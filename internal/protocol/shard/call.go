@@ -56,10 +56,11 @@ type rpcClient struct {
 
 	openCalls  map[uint64]*call
 	lastCallID uint64
+	activity   activityTable
 }
 
 func newRPCClient(term *termContext, peers *peerSet) *rpcClient {
-	return &rpcClient{termContext: term, peers: peers, openCalls: map[uint64]*call{}, lastCallID: getPushID(term.config.Term)}
+	return &rpcClient{termContext: term, peers: peers, openCalls: map[uint64]*call{}, lastCallID: getPushID(term.config.Term), activity: activityTable{}}
 }
 
 func (rpc *rpcClient) openCall(template *pb.Message) *call {

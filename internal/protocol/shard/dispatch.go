@@ -20,6 +20,7 @@ func (leader *Leader) Receive(message *pb.Message) {
 		return
 	}
 	leader.peers.detectPause()
+	leader.rpc.activity.recordMessage(message.From.Mount)
 	message.ReceivedAtNs = int64(leader.env.Now())
 	switch body := message.Body.(type) {
 	case nil:
@@ -130,7 +131,7 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 	case *pb.Message_Recover:
 		return leader.recovery.serveRecover(body.Recover)
 	case *pb.Message_Probe:
-		return leader.siteCache.relayProbe(body.Probe)
+		return leader.siteCache.relayProbe(request, body.Probe)
 	}
 	return makeErrno(syscall.ENOSYS)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -36,6 +37,8 @@ type peer struct {
 	roundTripTime               time.Duration
 	term                        uint64
 	lastExtraHeartbeat          clock.Instant
+	// lastPending is when the peer's node has last reported that a heartbeat waits in its leader's queue.
+	lastPending clock.Instant
 	// recoveryEnd is recoveryRoundTrips, and at most suspicionTimeout, after the end of the last cut.
 	recoveryEnd clock.Instant
 	// wasCutOff keeps isCutOff true until the next round trip.
@@ -143,7 +146,12 @@ func (peers *peerSet) isUnreachable(site uint32) bool {
 		return false
 	}
 	silence := peers.getSilence(site)
-	return silence >= fragment.RefusalTimeout || silence >= fragment.CutTimeout && peers.config.GetSiteSilence(site) >= fragment.CutTimeout
+	return silence >= fragment.RefusalTimeout && !peers.isOverloaded(peers.getPeer(site)) ||
+		silence >= fragment.CutTimeout && peers.config.GetSiteSilence(site) >= fragment.CutTimeout
+}
+
+func (peers *peerSet) isOverloaded(peer *peer) bool {
+	return outage.IsOverloaded(peers.env.Now(), peer.lastContact.Add(lease.RenewalInterval), peer.lastPending)
 }
 
 // addLinkEstimate tells a mount what a miss at site costs.

@@ -235,17 +235,26 @@ func listChangedParts(mutation *pb.Mutation) (keys []uint64) {
 	return keys
 }
 
-// relayProbe passes an owner's probe to a mount of this site. It returns nil if the mount is silent.
-func (proxy *siteCache) relayProbe(probe *pb.Probe) *pb.Reply {
-	if probe.ReleaseFence != 0 {
-		proxy.recalledWriters.Add(probe.Fragment, recalledWriter{probe.Mount, proxy.env.Now()})
-		proxy.changed.Notify(probe.Fragment)
-	}
+// relayProbe passes an owner's probe to a mount of this site, for as long as the owner repeats request. It returns
+// CODE_BUSY if the mount has sent only other messages, and nil if it is silent.
+func (proxy *siteCache) relayProbe(request *pb.Message, probe *pb.Probe) *pb.Reply {
 	call := proxy.rpc.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: probe}})
 	defer proxy.rpc.closeCall(call)
-	proxy.sendOneWay(proxy.getHolderAddress(lease.Holder{Site: proxy.config.Site, Mount: probe.Mount}), proxy.rpc.makeCopy(call))
-	if proxy.scheduler.Wait(&call.signal, proxy.env.Now().Add(2*probeInterval)); len(call.replies) == 0 {
-		return nil
+	hasSent, stopObserving := proxy.rpc.activity.observeMount(probe.Mount)
+	defer stopObserving()
+	for {
+		if probe.ReleaseFence != 0 {
+			proxy.recalledWriters.Add(probe.Fragment, recalledWriter{probe.Mount, proxy.env.Now()})
+			proxy.changed.Notify(probe.Fragment)
+		}
+		proxy.sendOneWay(proxy.getHolderAddress(lease.Holder{Site: proxy.config.Site, Mount: probe.Mount}), proxy.rpc.makeCopy(call))
+		switch proxy.scheduler.Wait(&call.signal, proxy.env.Now().Add(probeInterval)); {
+		case len(call.replies) > 0:
+			return &pb.Reply{Sequence: call.replies[0].GetReply().GetSequence()}
+		case hasSent() && !probe.AwaitsCloses:
+			return makeCode(pb.Code_CODE_BUSY)
+		case proxy.env.Now().Sub(clock.Instant(request.ReceivedAtNs)) >= 2*probeInterval:
+			return nil
+		}
 	}
-	return &pb.Reply{Sequence: call.replies[0].GetReply().GetSequence()}
 }

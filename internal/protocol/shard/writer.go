@@ -182,12 +182,19 @@ func (fencer *fencer) isSilent(site uint32, current *watch) bool {
 		current.hasRefusedCommit && current.awaitedCount >= flappingProbeCount && fencer.peers.isRefused(site)
 }
 
-// probeMount reports whether the mount must be fenced. One that answers never is: its commit may take any time.
+// canReceiveFrom is false while the messages of a live mount at site may be waiting in the queue of this leader, or of that site's.
+func (fencer *fencer) canReceiveFrom(site uint32) bool {
+	return fencer.env.HasLeaderLease() && !fencer.peers.isSuspect(site)
+}
+
+// probeMount reports whether the mount must be fenced. One that sends anything never is: its commit may take any time.
 func (fencer *fencer) probeMount(key watchKey, current *watch) (needsFence bool) {
 	call := fencer.rpc.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: &pb.Probe{
 		Mount: key.holder.Mount, Fragment: key.fragment, ReleaseFence: key.releaseFence,
 	}}})
 	defer fencer.rpc.closeCall(call)
+	hasSent, stopObserving := fencer.rpc.activity.observeMount(key.holder.Mount)
+	defer stopObserving()
 	for refusalCount := uint64(math.MaxUint64); fencer.isWatchNeeded(key); {
 		switch {
 		case current.refusedAt != 0 && fencer.env.Now().Sub(current.requestedAt) > unusedWatchTimeout:
@@ -197,12 +204,16 @@ func (fencer *fencer) probeMount(key watchKey, current *watch) (needsFence bool)
 		}
 		fencer.sendOneWay(fencer.rpc.getProbeAddress(key.holder), fencer.rpc.makeCopy(call))
 		wasAwaited := current.isAwaited
-		if fencer.scheduler.Sleep(probeInterval); current.isAwaited == wasAwaited {
+		if fencer.scheduler.Sleep(probeInterval); current.isAwaited == wasAwaited && (current.unansweredCount <= minProbeCount || fencer.canReceiveFrom(key.holder.Site)) {
 			current.unansweredCount++
 		}
 		if wasAwaited {
 			current.awaitedCount++
 		}
+		if hasSent() || len(call.replies) > 0 {
+			current.unansweredCount = 0
+		}
+		call.replies = slices.DeleteFunc(call.replies, func(reply *pb.Message) bool { return reply.GetReply().GetCode() == pb.Code_CODE_BUSY })
 		if len(call.replies) == 0 {
 			continue
 		}
@@ -216,7 +227,7 @@ func (fencer *fencer) probeMount(key watchKey, current *watch) (needsFence bool)
 				current.refusedAt = fencer.env.Now()
 			}
 		}
-		call.replies, current.unansweredCount, refusalCount = nil, 0, reportedCount
+		call.replies, refusalCount = nil, reportedCount
 	}
 	return false
 }

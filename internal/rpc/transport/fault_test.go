@@ -256,3 +256,18 @@ func TestUnansweredDialAttemptsAreBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeKeepsTheConnectionOfAStalledMount(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	link, address := p.startLink(wan.Shape{})
+	conn := p.dialAddress(address)
+	conn.SetMinSilenceTimeout(testTimeout)
+	_, err := conn.Call(t.Context(), serviceEcho)
+	p.requireNoError(err)
+	link.AToB.SetDown(true) // The server expects the acknowledgement of its response.
+	time.Sleep(3 * time.Second)
+	link.AToB.SetDown(false)
+	_, err = conn.Call(t.Context(), serviceEcho)
+	p.requireNoError(err)
+}

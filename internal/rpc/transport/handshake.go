@@ -66,6 +66,9 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	conn.caller.window, conn.caller.calls = semaphore.NewWeighted(callWindow), map[uint32]*call{}
 	conn.callee.cancels = map[uint32]context.CancelFunc{}
 	conn.liveness.timeoutTicks = silenceTicks + int(2*roundTripTime/tickInterval)
+	if identity.Role == pki.RoleMount {
+		conn.liveness.timeoutTicks = mountSilenceTicks
+	}
 	return conn, nil
 }
 

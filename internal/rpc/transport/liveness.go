@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 )
 
@@ -17,6 +18,9 @@ const (
 	ackDelayTicks = 4
 	// silenceTicks is how long sent traffic may stay unanswered, besides the round trip.
 	silenceTicks = 12
+	// mountSilenceTicks replaces it at a node's end of a mount's connection, where closing only frees memory. A busy
+	// mount would get no probe and no reply until it has reconnected.
+	mountSilenceTicks = 300
 	// callPingTicks and idlePingTicks are the silence after which a connection with and without
 	// outgoing calls sends a ping.
 	callPingTicks = 2
@@ -69,6 +73,14 @@ func (conn *Conn) HasUnreadBytes() bool {
 		byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) // It is 0 after a failure.
 	})
 	return err == nil && byteCount > 0
+}
+
+// GetLastReceipt returns when bytes were last read, or the current time if some are unread.
+func (conn *Conn) GetLastReceipt() clock.Instant {
+	if conn.HasUnreadBytes() {
+		return clock.Now()
+	}
+	return clock.Instant(conn.socket.lastRead.Load())
 }
 
 // SetMinSilenceTimeout lets the peer leave traffic unanswered for at least timeout. It suits a connection

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 )
 
 // socketBufferLength is the amount of ciphertext that one system call moves during a bulk transfer.
@@ -19,6 +21,8 @@ type socket struct {
 
 	// hasReceived is set by every read and cleared by the monitor.
 	hasReceived atomic.Bool
+	// lastRead is the clock.Instant of the latest read.
+	lastRead atomic.Int64
 	// isTurnToWrite is set by every read and cleared by the next frame, which is probably an answer
 	// that somebody waits for and not part of a burst.
 	isTurnToWrite atomic.Bool
@@ -67,6 +71,7 @@ func (s *socket) readDirectly(buffer []byte) (int, error) {
 	length, err := readRaw(s.raw, buffer)
 	if length > 0 {
 		s.hasReceived.Store(true)
+		s.lastRead.Store(int64(clock.Now()))
 		s.isTurnToWrite.Store(true)
 	}
 	return length, err
