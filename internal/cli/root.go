@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 		newCertCommand(),
 		newNodeCommand(),
 		newMountCommand(),
+		newExitReportCommand(),
 		newWhereCommand(),
 		newMoveCommand(),
 		newHoldCommand(),

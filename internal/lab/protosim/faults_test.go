@@ -171,7 +171,9 @@ func isolateMount(site *site) (undo func()) {
 
 func (load *workload) crashMount(site *site) (undo func()) {
 	return changeMount(site, "crash", func(failed *mount) func() {
-		failed.crashProcess()
+		if failed.crashProcess(); failed.id%2 == 0 { // The others lose their machine, and with it their watchdog.
+			failed.reportExit()
+		}
 		return func() { load.startMount(site.number) }
 	})
 }

@@ -265,3 +265,31 @@ func TestMountThatAnswersLateKeepsItsWriteLease(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesOfAnExitedMountNeedNoProbes(t *testing.T) {
+	for _, writerSite := range []uint32{1, 2} {
+		runScenario(t, func(sim *simulation) {
+			reader, writer, files := sim.startLeasedFiles(writerSite)
+			writer.crashProcess()
+			writer.reportExit()
+			sim.runFor(time.Second)
+			restart := crashNode(writer.site.groups[0].leader.node) // The successor must know of the exit too.
+			reader.checkDuration("the reads of all files", 2*lease.Duration, func() {
+				for _, file := range files {
+					reader.readFragment(file, query{})
+				}
+			})
+			restart()
+		})
+	}
+}
+
+// reportExit sends what the watchdog of a crashed mount sends.
+func (mount *mount) reportExit() {
+	for shard := range mount.sim.shardCount {
+		mount.sim.network.sendMessage(mount.site.number, &pb.Message{
+			From: &pb.Address{Site: mount.site.number, Mount: mount.id}, To: &pb.Address{Site: mount.site.number, Shard: shard}, RequestId: 1,
+			Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{HasExited: true}},
+		})
+	}
+}

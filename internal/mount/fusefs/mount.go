@@ -81,6 +81,9 @@ func (mount *Mount) startWatchdog(mountPoint string) (err error) {
 	return err
 }
 
+// SetExitCommand is watchdog.Supervisor.SetExitCommand.
+func (mount *Mount) SetExitCommand(arguments []string) { mount.watchdog.SetExitCommand(arguments) }
+
 // GetInvalidator returns the Invalidator that the backend must call.
 func (mount *Mount) GetInvalidator() volume.Invalidator { return mount.cache }
 

@@ -26,12 +26,26 @@ type Session struct {
 // NewSession returns a session with a new mount ID. cacheBytes bounds its cached fragments.
 // handler is first called after Start.
 func (connection *Connection) NewSession(handler holder.Handler, cacheBytes int) *Session {
+	return connection.newSession(lease.NewMountID(rand.Uint64(), connection.identity.RootSquash), handler, cacheBytes)
+}
+
+func (connection *Connection) newSession(mount uint64, handler holder.Handler, cacheBytes int) *Session {
 	session := &Session{connection: connection, timerReset: make(chan struct{}, 1), closed: make(chan struct{})}
 	session.Session = holder.NewSession(holder.Config{
-		Site: connection.identity.Site, ShardCount: connection.shardCount, Mount: lease.NewMountID(rand.Uint64(), connection.identity.RootSquash),
+		Site: connection.identity.Site, ShardCount: connection.shardCount, Mount: mount,
 		CacheBytes: cacheBytes, FirstRenewalDelay: rand.N(lease.RenewalInterval),
 	}, &environment{connection: connection, session: session}, handler)
 	return session
+}
+
+// ReportExit tells the shards, until ctx ends, that the process of mount has ended. Its files and locks then need no probes before a fence.
+func (connection *Connection) ReportExit(ctx context.Context, mount uint64) {
+	session := connection.newSession(mount, nil, 0)
+	session.MarkExited()
+	session.Start()
+	session.Session.ReportExit(ctx)
+	close(session.closed)
+	connection.removeSession(session)
 }
 
 // Start announces the session to the nodes and starts its timers. It must precede every request.

@@ -40,6 +40,7 @@ func RunIfRequested() {
 		os.Exit(1)
 	}
 	runWatchdog(memory, fusedev.InheritDevice(deviceDescriptor), relay)
+	runExitCommand(memory)
 	os.Exit(0)
 }
 

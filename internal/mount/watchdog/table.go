@@ -57,6 +57,9 @@ type sharedMemory struct {
 	sizeMarker uint64
 	// isDeviceClosed states that the mount process lives, but has no descriptor of the device.
 	isDeviceClosed atomic.Bool
+	// exitCommand has the arguments from Supervisor.SetExitCommand, separated by NUL, in its first exitCommandLength bytes.
+	exitCommand       [maxExitCommandLength]byte
+	exitCommandLength atomic.Uint32
 	// usedCount is the length of the prefix of slots that were ever allocated.
 	usedCount atomic.Uint32
 	slots     [maxSlotCount]sharedSlot

@@ -69,6 +69,7 @@ type Session struct {
 	lastTick, nextRenewal clock.Instant
 	// isClosed is set at the start of Close, and isStopped at its end.
 	isClosed, isStopped atomic.Bool
+	hasExited           bool
 }
 
 // NewSession returns a session without leases. The caller must run its timers.
@@ -115,6 +116,28 @@ func (session *Session) Close(newContext func() (context.Context, context.Cancel
 		shard.mutex.Unlock()
 	}
 	return true
+}
+
+// MarkExited states that the ID of this new session is that of a process which has ended. The session then renews
+// nothing, answers nothing, and never calls its Handler.
+func (session *Session) MarkExited() {
+	session.hasExited = true
+	session.isClosed.Store(true)
+}
+
+// ReportExit follows MarkExited. It returns when each shard has confirmed the exit, or ctx has ended.
+func (session *Session) ReportExit(ctx context.Context) {
+	confirmations := make([]Event, len(session.shards))
+	for number := range confirmations {
+		confirmations[number] = make(Event)
+		session.env.Go(func() {
+			_, _ = session.getShardByNumber(uint32(number)).exchangeMessages(ctx, session.newHeartbeat(nil)) // Without it, the shard probes the mount.
+			session.env.Notify(confirmations[number])
+		})
+	}
+	for _, confirmed := range confirmations {
+		_ = session.env.Wait(context.Background(), confirmed) // The context never ends.
+	}
 }
 
 // GetMountID returns the ID that names this session in write leases, locks and extents.
@@ -232,6 +255,9 @@ func ValidateMessage(message *pb.Message, shardCount uint32) error {
 
 // Receive processes a message that has passed ValidateMessage. It never blocks.
 func (session *Session) Receive(sender Sender, message *pb.Message) {
+	if session.hasExited && (message.GetReply() == nil || message.GetReply().Session != 0 || message.From.GetNode() != 0) { // It was meant for the ended process.
+		return
+	}
 	switch body := message.Body.(type) {
 	case *pb.Message_Reply:
 		session.getShardByNumber(message.From.GetShard()).receiveReply(sender.GetNode(), message)

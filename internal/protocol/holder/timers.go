@@ -81,7 +81,7 @@ func (session *Session) runTick(current tick) {
 func (session *Session) newHeartbeat(usage []*pb.Usage) *pb.Message {
 	return &pb.Message{
 		RequestId: session.lastRequestID.Add(1),
-		Body:      &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: usage}},
+		Body:      &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: usage, HasExited: session.hasExited}},
 	}
 }
 

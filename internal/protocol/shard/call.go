@@ -209,11 +209,14 @@ func (rpc *rpcClient) callMount(mount lease.Holder, request *pb.Message, maxCoun
 		rpc.sendOneWay(rpc.getProbeAddress(mount), rpc.makeCopy(call))
 		rpc.scheduler.Wait(&call.signal, rpc.env.Now().Add(probeInterval))
 	}
-	if len(call.replies) == 0 {
+	if len(call.replies) == 0 || isExitReport(call.replies[0]) {
 		return nil
 	}
 	return call.replies[0].GetReply()
 }
+
+// isExitReport takes the reply to a relayed probe.
+func isExitReport(reply *pb.Message) bool { return reply.GetReply().GetCode() == pb.Code_CODE_GONE }
 
 func (rpc *rpcClient) getProbeAddress(mount lease.Holder) *pb.Address {
 	if mount.Site == rpc.config.Site {

@@ -20,6 +20,11 @@ func (leader *Leader) Receive(message *pb.Message) {
 		return
 	}
 	leader.peers.detectPause()
+	if message.GetHeartbeat().GetHasExited() {
+		leader.startRequest(message)
+		leader.scheduler.Run()
+		return
+	}
 	leader.rpc.activity.recordMessage(message.From.Mount)
 	message.ReceivedAtNs = int64(leader.env.Now())
 	switch body := message.Body.(type) {
@@ -81,6 +86,8 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 			return makeErrno(syscall.ENOTDIR) // No grant would satisfy it.
 		}
 		return leader.addRelayHint(request, leader.serveAccess(request, leader.reads.serveOwnedRead, leader.siteCache.serveProxyRead))
+	case *pb.Message_Heartbeat:
+		return leader.registry.serveExitReport(getHolder(request.From))
 	case *pb.Message_ReadPage:
 		return leader.lister.serveReadPage(body.ReadPage)
 	case *pb.Message_Mutation:

@@ -236,13 +236,16 @@ func listChangedParts(mutation *pb.Mutation) (keys []uint64) {
 }
 
 // relayProbe passes an owner's probe to a mount of this site, for as long as the owner repeats request. It returns
-// CODE_BUSY if the mount has sent only other messages, and nil if it is silent.
+// CODE_BUSY if the mount has sent only other messages, CODE_GONE if it has exited, and nil if it is silent.
 func (proxy *siteCache) relayProbe(request *pb.Message, probe *pb.Probe) *pb.Reply {
 	call := proxy.rpc.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: probe}})
 	defer proxy.rpc.closeCall(call)
 	hasSent, stopObserving := proxy.rpc.activity.observeMount(probe.Mount)
 	defer stopObserving()
 	for {
+		if !probe.AwaitsCloses && proxy.view.HasExited(probe.Mount) {
+			return makeCode(pb.Code_CODE_GONE)
+		}
 		if probe.ReleaseFence != 0 {
 			proxy.recalledWriters.Add(probe.Fragment, recalledWriter{probe.Mount, proxy.env.Now()})
 			proxy.changed.Notify(probe.Fragment)

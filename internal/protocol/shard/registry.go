@@ -147,6 +147,17 @@ func (registry *holderRegistry) startRemoval(holder lease.Holder) {
 	})
 }
 
+// serveExitReport records that the mount holder can never save its writes. Its read leases still have to expire, because
+// its kernel caches attributes until then.
+func (registry *holderRegistry) serveExitReport(holder lease.Holder) *pb.Reply {
+	defer registry.holderLocks.Lock(registry.scheduler, holder)()
+	if registry.view.IsRegistered(holder.Mount) && !registry.view.HasExited(holder.Mount) {
+		change := &pb.ChangeHolderRegistry{Site: holder.Site, Mount: holder.Mount, Remove: !registry.registered[holder], HasExited: true}
+		registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
+	}
+	return new(pb.Reply)
+}
+
 // getSession returns the session of holder, or nil if holder is not in the registry.
 func (registry *holderRegistry) getSession(holder lease.Holder) *lease.Session {
 	if !registry.registered[holder] {

@@ -187,6 +187,16 @@ func (fencer *fencer) canReceiveFrom(site uint32) bool {
 	return fencer.env.HasLeaderLease() && !fencer.peers.isSuspect(site)
 }
 
+// waitForExitReport returns false after probeInterval, or true once a reply to probe states that the mount has exited.
+func (fencer *fencer) waitForExitReport(probe *call) bool {
+	for deadline := fencer.env.Now().Add(probeInterval); fencer.env.Now() < deadline; {
+		if fencer.scheduler.Wait(&probe.signal, deadline); slices.ContainsFunc(probe.replies, isExitReport) {
+			return true
+		}
+	}
+	return false
+}
+
 // probeMount reports whether the mount must be fenced. One that sends anything never is: its commit may take any time.
 func (fencer *fencer) probeMount(key watchKey, current *watch) (needsFence bool) {
 	call := fencer.rpc.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: &pb.Probe{
@@ -199,12 +209,15 @@ func (fencer *fencer) probeMount(key watchKey, current *watch) (needsFence bool)
 		switch {
 		case current.refusedAt != 0 && fencer.env.Now().Sub(current.requestedAt) > unusedWatchTimeout:
 			return false
-		case fencer.isSilent(key.holder.Site, current):
+		case fencer.isSilent(key.holder.Site, current) || key.holder.Site == fencer.config.Site && fencer.view.HasExited(key.holder.Mount):
 			return current.isAwaited
 		}
 		fencer.sendOneWay(fencer.rpc.getProbeAddress(key.holder), fencer.rpc.makeCopy(call))
 		wasAwaited := current.isAwaited
-		if fencer.scheduler.Sleep(probeInterval); current.isAwaited == wasAwaited && (current.unansweredCount <= minProbeCount || fencer.canReceiveFrom(key.holder.Site)) {
+		if fencer.waitForExitReport(call) {
+			return current.isAwaited
+		}
+		if current.isAwaited == wasAwaited && (current.unansweredCount <= minProbeCount || fencer.canReceiveFrom(key.holder.Site)) {
 			current.unansweredCount++
 		}
 		if wasAwaited {

@@ -82,6 +82,9 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 		if change.ChangesRegistration {
 			state.setFlag(makeKey(tableMount, change.Mount), !change.Remove)
 		}
+		if change.HasExited {
+			state.recordExit(change.Mount)
+		}
 	case *pb.Command_StoreWorkingSet:
 		state.storeWorkingSet(kind.StoreWorkingSet)
 	case *pb.Command_StorePin:

@@ -21,6 +21,7 @@ const (
 	tablePin            = 's' // directory -> Pin
 	tableDecisionCopy   = 't' // coordinator's site, shard, transaction -> Decision, at a participant
 	tableMount          = 'u' // mount: it may refer to fragments of this shard
+	tableExitedMounts   = 'U' // -> the latest mounts whose processes have ended without unmounting, oldest first
 	tableMoveLog        = 'v' // sequence -> Pointer
 	tableReservation    = 'w' // last reserved sequence -> first reserved sequence
 	tableDecision       = 'x' // transaction -> Decision

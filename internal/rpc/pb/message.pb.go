@@ -3108,7 +3108,9 @@ type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Usage []*Usage               `protobuf:"bytes,1,rep,name=usage,proto3" json:"usage,omitempty"`
 	// close ends the session: the sender has discarded all its leases.
-	Close         bool `protobuf:"varint,2,opt,name=close,proto3" json:"close,omitempty"`
+	Close bool `protobuf:"varint,2,opt,name=close,proto3" json:"close,omitempty"`
+	// has_exited states that the process of the mount has ended. Its watchdog sends that, and it renews nothing.
+	HasExited     bool `protobuf:"varint,3,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3153,6 +3155,13 @@ func (x *Heartbeat) GetUsage() []*Usage {
 func (x *Heartbeat) GetClose() bool {
 	if x != nil {
 		return x.Close
+	}
+	return false
+}
+
+func (x *Heartbeat) GetHasExited() bool {
+	if x != nil {
+		return x.HasExited
 	}
 	return false
 }
@@ -3471,7 +3480,8 @@ func (x *RecallAck) GetRecalls() []*LeaseSerial {
 }
 
 // Probe asks whether a mount is alive. The mount replies at once. A mount that answers no probe
-// for a lease duration is fenced.
+// for a lease duration, and sends nothing else, is fenced. A shard that relays a probe answers CODE_BUSY
+// if the mount has sent only other messages, and CODE_GONE if it has exited.
 type Probe struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Mount    uint64                 `protobuf:"fixed64,1,opt,name=mount,proto3" json:"mount,omitempty"`
@@ -5093,10 +5103,12 @@ const file_message_proto_rawDesc = "" +
 	"\vLeaseSerial\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x18\n" +
-	"\asession\x18\x03 \x01(\x04R\asession\"F\n" +
+	"\asession\x18\x03 \x01(\x04R\asession\"e\n" +
 	"\tHeartbeat\x12#\n" +
 	"\x05usage\x18\x01 \x03(\v2\r.roamfs.UsageR\x05usage\x12\x14\n" +
-	"\x05close\x18\x02 \x01(\bR\x05close\"\xc7\x01\n" +
+	"\x05close\x18\x02 \x01(\bR\x05close\x12\x1d\n" +
+	"\n" +
+	"has_exited\x18\x03 \x01(\bR\thasExited\"\xc7\x01\n" +
 	"\x05Usage\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +

@@ -1700,8 +1700,10 @@ type ChangeHolderRegistry struct {
 	RemainingLeaseNs *int64 `protobuf:"varint,4,opt,name=remaining_lease_ns,json=remainingLeaseNs,proto3,oneof" json:"remaining_lease_ns,omitempty"`
 	// changes_registration also adds mount to, or removes it from, those that FindReferences asks.
 	ChangesRegistration bool `protobuf:"varint,8,opt,name=changes_registration,json=changesRegistration,proto3" json:"changes_registration,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// has_exited also records that the process of mount has ended.
+	HasExited     bool `protobuf:"varint,9,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeHolderRegistry) Reset() {
@@ -1765,6 +1767,13 @@ func (x *ChangeHolderRegistry) GetRemainingLeaseNs() int64 {
 func (x *ChangeHolderRegistry) GetChangesRegistration() bool {
 	if x != nil {
 		return x.ChangesRegistration
+	}
+	return false
+}
+
+func (x *ChangeHolderRegistry) GetHasExited() bool {
+	if x != nil {
+		return x.HasExited
 	}
 	return false
 }
@@ -1963,13 +1972,15 @@ const file_state_proto_rawDesc = "" +
 	"\x0eUpdatePointers\x12\x1b\n" +
 	"\tpeer_site\x18\x01 \x01(\rR\bpeerSite\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
-	"\x05moves\x18\x03 \x03(\v2\x0f.roamfs.PointerR\x05moves\"\xd5\x01\n" +
+	"\x05moves\x18\x03 \x03(\v2\x0f.roamfs.PointerR\x05moves\"\xf4\x01\n" +
 	"\x14ChangeHolderRegistry\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\x121\n" +
 	"\x12remaining_lease_ns\x18\x04 \x01(\x03H\x00R\x10remainingLeaseNs\x88\x01\x01\x121\n" +
-	"\x14changes_registration\x18\b \x01(\bR\x13changesRegistrationB\x15\n" +
+	"\x14changes_registration\x18\b \x01(\bR\x13changesRegistration\x12\x1d\n" +
+	"\n" +
+	"has_exited\x18\t \x01(\bR\thasExitedB\x15\n" +
 	"\x13_remaining_lease_ns\"\x8a\x01\n" +
 	"\x03Pin\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12*\n" +

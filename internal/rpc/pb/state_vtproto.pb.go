@@ -726,6 +726,7 @@ func (m *ChangeHolderRegistry) CloneVT() *ChangeHolderRegistry {
 	r.Mount = m.Mount
 	r.Remove = m.Remove
 	r.ChangesRegistration = m.ChangesRegistration
+	r.HasExited = m.HasExited
 	if rhs := m.RemainingLeaseNs; rhs != nil {
 		tmpVal := *rhs
 		r.RemainingLeaseNs = &tmpVal
@@ -2575,6 +2576,16 @@ func (m *ChangeHolderRegistry) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasExited {
+		i--
+		if m.HasExited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ChangesRegistration {
 		i--
 		if m.ChangesRegistration {
@@ -3460,6 +3471,9 @@ func (m *ChangeHolderRegistry) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RemainingLeaseNs))
 	}
 	if m.ChangesRegistration {
+		n += 2
+	}
+	if m.HasExited {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7226,6 +7240,26 @@ func (m *ChangeHolderRegistry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChangesRegistration = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11133,6 +11167,26 @@ func (m *ChangeHolderRegistry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ChangesRegistration = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
