@@ -90,3 +90,32 @@ func TestLeaderThatCannotLogResumesNoRenewals(t *testing.T) {
 		})
 	}
 }
+
+// The read needs more than any contact carries. The leader at its site fails during the flapping.
+func TestSuccessorContinuesTheSumOfOutages(t *testing.T) {
+	const outageDuration, contactDuration = 1200 * time.Millisecond, 200 * time.Millisecond
+	for failureTime := time.Second; failureTime < 3500*time.Millisecond; failureTime += 100 * time.Millisecond {
+		runScenario(t, func(sim *simulation) {
+			sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: 20 * time.Millisecond})
+			owner, reader := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+			_, file := owner.createPopulated("directory")
+			sim.waitForSettlement()
+			sim.network.isDropped = func(message *pb.Message) bool { return message.GetRead() != nil && message.To.Site == 1 }
+			var failure *pb.Reply
+			var restart func()
+			reader.startTask(func() { _, failure = reader.readFragment(file, query{}) })
+			sim.loop.Schedule(failureTime, func() { restart = crashNode(reader.site.groups[0].leader.node) })
+			for range refusalLimit / outageDuration {
+				heal := sim.network.cutSite(2)
+				sim.runFor(outageDuration)
+				heal()
+				sim.runFor(contactDuration)
+			}
+			if failure.GetCode() != pb.Code_CODE_UNREACHABLE {
+				sim.reportViolation("with a failover at %v, the read has %v after %v of outages, expected a refusal", failureTime, failure, refusalLimit)
+			}
+			sim.network.isDropped = nil
+			restart()
+		})
+	}
+}

@@ -125,6 +125,7 @@ type replica struct {
 	leader    *shard.Leader
 	timer     timer
 	leaseEnds shard.LeaseEnds
+	outages   shard.LoggedOutages
 	relay     *relayHost
 }
 
@@ -147,6 +148,7 @@ func (replica *replica) Apply(store kv.Store, index uint64, command []byte) any 
 	}
 	result := state.Apply(group.site.number, group.shard, store, index, command)
 	replica.leaseEnds.RecordResult(result.(*state.Result), replica.node.Now())
+	replica.outages.RecordResult(result.(*state.Result), replica.node.Now())
 	return result
 }
 
@@ -163,7 +165,7 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 		GetSiteName:    func(site uint32) string { return fmt.Sprint("site ", site) },
 		GetSendRate:    func(uint32) int64 { return 1e9 / 8 },
 		GetSiteSilence: func(site uint32) time.Duration { return sim.network.getSilence(group.site.number, site) },
-		Site:           group.site.number, Shard: group.shard, ShardCount: sim.shardCount, Term: term, Seed: sim.random.Uint64(), LeaseEnds: replica.leaseEnds,
+		Site:           group.site.number, Shard: group.shard, ShardCount: sim.shardCount, Term: term, Seed: sim.random.Uint64(), LeaseEnds: replica.leaseEnds, LoggedOutages: replica.outages,
 		Logger: slog.New(slog.DiscardHandler), MovesOnAccess: sim.movesOnAccess, CacheBudget: &shard.CacheBudget{MaxBytes: 128 << 20},
 	}
 	config.Paging = sim.paging

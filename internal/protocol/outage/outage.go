@@ -41,9 +41,16 @@ func (history *History) RecordSilence(now clock.Instant, silence time.Duration) 
 // IsCut reports whether the current silence is a recorded outage, and those within Window add up to fragment.CutTimeout.
 func (history *History) IsCut(now clock.Instant, silence time.Duration) bool {
 	var sum time.Duration
-	var lastEnd clock.Instant
 	for _, recent := range *history {
-		sum, lastEnd = sum+max(recent.end.Sub(max(recent.start, now.Add(-Window))), 0), recent.end
+		sum += max(recent.end.Sub(max(recent.start, now.Add(-Window))), 0)
 	}
-	return sum >= fragment.CutTimeout && now.Sub(lastEnd) < silence
+	return sum >= fragment.CutTimeout && now.Sub(history.GetEnd()) < silence
+}
+
+// GetEnd returns the latest observation of an outage, or 0.
+func (history *History) GetEnd() clock.Instant {
+	if len(*history) == 0 {
+		return 0
+	}
+	return (*history)[len(*history)-1].end
 }

@@ -1,13 +1,61 @@
 package shard
 
 import (
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 )
 
 // lateHeartbeatSilence starts the frequent heartbeats that make outages below lease.RenewalInterval visible.
 const lateHeartbeatSilence = lease.RenewalInterval + suspectProbeInterval
+
+// LoggedOutages has, by site, the outages that the suspensions and resumptions of renewals in the log show. Each replica
+// keeps one, so that a new leader continues the sum of its predecessor.
+type LoggedOutages [fragment.MaxSite + 1]loggedOutages
+
+type loggedOutages struct {
+	ended outage.History
+	// currentStart is the start of the outage whose end is not logged, or 0.
+	currentStart clock.Instant
+}
+
+// RecordResult must get the result of each applied command, with the time after its commit.
+func (outages *LoggedOutages) RecordResult(result *state.Result, now clock.Instant) {
+	change := result.HolderRegistryChange
+	if change == nil || change.Mount != 0 || change.Remove {
+		return
+	}
+	if logged := &outages[change.Site]; change.RemainingLeaseNs == nil {
+		*logged = loggedOutages{ended: logged.getHistory(now)}
+	} else if logged.currentStart == 0 {
+		logged.currentStart = now.Add(-suspensionTimeout)
+	}
+}
+
+// getHistory returns a copy, in which the current outage lasts until end.
+func (logged *loggedOutages) getHistory(end clock.Instant) outage.History {
+	history := slices.Clone(logged.ended)
+	if logged.currentStart != 0 {
+		silence := max(end.Sub(logged.currentStart), suspensionTimeout)
+		history.RecordSilence(logged.currentStart.Add(silence), silence)
+	}
+	return history
+}
+
+// inheritOutages starts a term with Config.LoggedOutages. The predecessor would have logged an end before the election.
+func (peers *peerSet) inheritOutages() {
+	now := peers.env.Now()
+	for _, peer := range peers.all {
+		history := peers.config.LoggedOutages[peer.site].getHistory(now.Add(-electionAllowance))
+		if end := history.GetEnd().Add(outage.Window); len(history) > 0 && now < end {
+			peer.outages, peer.probingStart, peer.probingEnd = history, now, end
+		}
+	}
+}
 
 // recordOutages samples the silence of each peer's link.
 func (peers *peerSet) recordOutages() {

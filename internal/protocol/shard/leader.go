@@ -72,8 +72,9 @@ type Config struct {
 	GetSiteSilence func(site uint32) time.Duration
 	// ReportRollback reports that site has seen a state that this shard has lost. The site must stop serving.
 	ReportRollback func(site uint32)
-	// LeaseEnds is that of the replica, after all entries of earlier terms.
-	LeaseEnds LeaseEnds
+	// LeaseEnds and LoggedOutages are those of the replica, after all entries of earlier terms.
+	LeaseEnds     LeaseEnds
+	LoggedOutages LoggedOutages
 	// GetStarvationAllowance, if not nil, returns that of the process's clock.StarvationMeter.
 	GetStarvationAllowance func() time.Duration
 	// GetSendRate returns the estimated bytes per second of the link to a site.
@@ -122,6 +123,7 @@ func NewLeader(config Config, env Environment) *Leader {
 	leader.registry.loadHolders()
 	leader.peers.loadRemovals()
 	leader.SetSites(config.Sites)
+	leader.peers.inheritOutages()
 	leader.scheduler.Go(leader.createRoot)
 	leader.scheduler.Go(leader.registry.recoverLeases)
 	leader.scheduler.Go(leader.registry.watchSilentPeers)

@@ -47,6 +47,7 @@ type shardReplica struct {
 	term         uint64
 	isRaftLeader bool
 	leaseEnds    shard.LeaseEnds
+	outages      shard.LoggedOutages
 	// proposals has the commands that leader has proposed in this round of runLoop.
 	proposals []multiraft.Proposal
 	// endedTerms sums the counters of earlier leaders. status is that of publishStatus, or nil; any goroutine may read it.
@@ -152,6 +153,7 @@ func (replica *shardReplica) Apply(store kv.Store, index uint64, command []byte)
 	replica.node.prefetchThrottle.recordOtherWork(clock.Now())
 	result := state.Apply(replica.node.site, replica.number, store, index, command)
 	replica.leaseEnds.RecordResult(result.(*state.Result), clock.Now())
+	replica.outages.RecordResult(result.(*state.Result), clock.Now())
 	replica.yieldProcessor() // The followers of a node apply their batches at the same heartbeat.
 	return result
 }
@@ -194,7 +196,7 @@ func (replica *shardReplica) restartLeader() {
 			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence, GetSendRate: replica.node.gateway.GetSendRate,
 			GetStarvationAllowance: replica.node.endpoint.GetStarvationAllowance,
 			CacheBudget:            &replica.node.cacheBudget, LeaseEnds: replica.leaseEnds, ReportRollback: replica.node.admission.recordLastingObjection,
-			Paging:      replica.node.paging,
+			Paging: replica.node.paging, LoggedOutages: replica.outages,
 			RelayPolicy: replica.node.relayPolicy, SelectRelayNode: func(mount uint64) uint32 { return replica.node.selectRelayNode(replica.number, mount) },
 		}, environment)
 		environment.leader = replica.leader

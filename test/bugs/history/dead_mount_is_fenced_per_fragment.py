@@ -5,8 +5,10 @@ A mount dies while it unpacks a tree, so it has the write leases of several nest
 files. The owner probes it for 3 s for each fragment separately, although it has just fenced the same mount.
 One stat of a path with 5 such directories takes 18 s, and "ls -l" takes 3 s for each open file.
 With --control, the mount has released all leases but that of one file when it dies.
+With --watchdog, its watchdog dies too, as in a power loss, so nothing reports the exit.
 """
-import json, os, signal, subprocess, time
+import json, os, signal, subprocess, sys, time
+from pathlib import Path
 from history_common import report_result, run_reproduction
 
 DIRECTORY_DEPTH, OPEN_FILE_COUNT, MAX_DURATION = 5, 6, 6
@@ -34,6 +36,10 @@ def check_promise(simulation, is_control):
     time.sleep(2 if is_control else 0.3)  # A directory's write lease ends 1 s after its last create.
     for descriptor in descriptors:
         os.write(descriptor, b"unsaved")
+    if "--watchdog" in sys.argv:
+        os.kill(writer_pid, signal.SIGSTOP)  # It would restart its watchdog.
+        for child_pid in "".join(children.read_text() for children in Path(f"/proc/{writer_pid}/task").glob("*/children")).split():
+            os.kill(int(child_pid), signal.SIGKILL)
     os.kill(writer_pid, signal.SIGKILL)  # A subprocess would close its copies of descriptors, which saves the files.
     stat_duration = measure_duration(lambda: os.stat(f"{reader_root}{path}/open"))
     listing_duration = measure_duration(lambda: subprocess.run(["ls", "-l", f"{reader_root}/logs"], check=True, stdout=subprocess.DEVNULL))
