@@ -43,7 +43,7 @@ type shard struct {
 	silentSince clock.Instant
 	// lastAnswer is the time of that answer, or 0.
 	lastAnswer clock.Instant
-	// lastLeadership is the latest receipt, during a silence, from the node that was the announced leader.
+	// lastLeadership is when, during a silence, a node has last shown that it runs and leads the shard.
 	lastLeadership clock.Instant
 	// isUnreachable is true from the refusal of the requests until the next answer.
 	isUnreachable bool
@@ -260,6 +260,9 @@ func (shard *shard) recordAnswerLocked(node uint32, sessionNumber uint64) (isNew
 func (shard *shard) followRedirect(node, leader uint32) {
 	isKnown := shard.env.HasNode(leader)
 	shard.mutex.Lock()
+	if leader == node { // It has won the election, and is still applying its log.
+		shard.lastLeadership = shard.env.Now()
+	}
 	isFollowed := isKnown && node == shard.leader && leader != node && shard.redirectCount < maxRedirectsPerTick
 	if isFollowed {
 		shard.redirectCount++

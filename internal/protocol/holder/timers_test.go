@@ -6,6 +6,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 func (site *fixture) runTick() {
@@ -31,4 +32,15 @@ func TestRequestWaitsWhileTheNodeOfItsLeaderRuns(t *testing.T) {
 			t.Errorf("%s: the read is refused after %v, expected %v", name, site.elapsed, test.expectedRefusal)
 		}
 	}
+}
+
+func TestRequestWaitsForAnElectedLeaderThatAppliesItsLog(t *testing.T) {
+	site := newFixture(t)
+	outcome := site.startRead(testFile)
+	request := site.takeRequest()
+	for ; site.elapsed < 3*fragment.RefusalTimeout; site.runTick() {
+		site.sendReply(request, &pb.Reply{Code: pb.Code_CODE_NOT_LEADER, LeaderNode: site.GetNode()})
+	}
+	site.sendGrants(request, makeGrant(testFile, 1, 0))
+	site.requireVersion(outcome, 1)
 }

@@ -90,6 +90,7 @@ const (
 	// The operation failed with Reply.errno and had no effect.
 	Code_CODE_ERRNO Code = 1
 	// The node does not lead the shard. Reply.leader_node is the leader, or 0 if it is unknown.
+	// It is the sender if that has won the election, but does not serve yet.
 	Code_CODE_NOT_LEADER Code = 2
 	// The fragment's owner, or another site that the request needs, is unreachable. A mutation took
 	// effect whole or not at all.

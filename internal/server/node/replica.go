@@ -184,6 +184,11 @@ func (replica *shardReplica) shouldLead() bool {
 	return replica.isRaftLeader && replica.node.admission.isServing()
 }
 
+// isStartingToLead is for a replica without a leader, and reports whether it has won the election. Any goroutine may call it.
+func (replica *shardReplica) isStartingToLead() bool {
+	return replica.group.GetLeader() == replica.node.number && replica.node.admission.isServing()
+}
+
 func (replica *shardReplica) restartLeader() {
 	replica.stopLeader()
 	term, isLeader := replica.term, replica.shouldLead()

@@ -113,6 +113,9 @@ func (router *router) redirectMessage(message *pb.Message) {
 	if leader == router.node.number {
 		leader = 0
 	}
+	if replica := router.node.replicas[message.To.Shard].Load(); replica != nil && replica.isStartingToLead() {
+		leader = router.node.number
+	}
 	router.sendReply(message, &pb.Reply{Code: pb.Code_CODE_NOT_LEADER, LeaderNode: leader})
 }
 
