@@ -56,16 +56,18 @@ Both counted a refusal from the latest cut. They now also add up all outages dur
 Take a call that needs 7 s of a working link, and an outage in its first second. At 5 s the link works, and the mount cannot know whether it will fail at 6 s. If it refuses the call now, a tolerated fault has refused a call
 for being slow. If it does not and the link fails, the refusal is late. Any outage below the interval of the probes is invisible in the same way. `known/late_refusal_after_long_contact` is an expected failure.
 
-## Open: a failover during the flapping
+## Fixed: a failover during the flapping
 
 **Found by** the history checker with `--overlap` and seed 2, on four loaded cores: three refusals after 5.2 to 5.4 s of outages, while a node of each site was paused.
 
 **Cause,** from the logs and the code. The record of outages belongs to a leader's term. The successor starts without one, so a call that its predecessor had held needs 3 s of outages again.
 
-**Not built.** The gateway of each node could record the outages for a new leader. On a node that is no egress, its news is up to 0.7 s old, and the failover of an egress looks like an outage. An error there would refuse calls
-after the loss of a single node, which is worse than a late refusal, and there was no time to test that.
+**Fix.** The log already has the outages: a leader suspends a peer's renewals after 650 ms of silence, and resumes them at the next contact. Each replica notes when it applies those entries, and a new leader starts with that record.
+An outage without a logged end counts until a second before the term. The gateways' records were the alternative, but the failover of an egress looks like an outage there.
 
-**Test.** `history/promises_with_all_methods` accepts a refusal of up to 8 s whose call overlaps two outages and a node's fault.
+With the leader killed in the third outage of 1.2 s, a rename is refused after 3.3 s of outages instead of 5.3 s (two runs each, Linux 7.3.0). Outages below 650 ms are not logged, so a failover still loses those.
+
+**Tests.** `TestSuccessorContinuesTheSumOfOutages`, `known/late_refusal_after_failover`.
 
 ## Open: short outages on a loaded machine
 

@@ -1,4 +1,4 @@
-# Bug 609: calls are refused under overload (open)
+# Bug 609: calls are refused under overload (fixed in part)
 
 **Found by** the runs at the brief's full load ([scale.md](scale.md)). Those were not repeated here. These runs overloaded a small cluster instead, on Linux 7.3:
 
@@ -24,6 +24,46 @@ processes below that limit helps, which they cannot do against other processes.
 **Second attempt, not kept.** A node's end of a mount's connection got a silence timeout of 10 s. On two cores, the command above then had no refusal in 5 runs, and the unchanged program had 4 in one of 6.
 That shows no difference, and no run logged which end had closed a connection.
 
-**Left to try.** That timeout under a load which fails reliably. One heartbeat per mount and node instead of per shard ([overload.md](overload.md#open)).
+## A load that fails reliably
 
-**Test.** `known/overloaded_nodes_refuse_calls` starves the nodes of one site, and is an expected failure.
+The earlier loads had few shards per client. This one, with 36 nodes and 600 clients on 4 cores (Linux 7.3.0, a busy machine), leaves each node about 7% of a core:
+
+```sh
+roamfs bench opens --sites 6 --nodes-per-site 6 --shards 64 --clients 100 --files 300 --library-files 300 --files-per-directory 5 \
+  --file-bytes 1024 --cache-mib 1 --rates 1000 --lookup-rates 1000 --duration 6s --readers 0
+```
+
+A build with extra logs recorded the state at each refusal, each closed connection and the round trips of heartbeats, and took profiles of loads like it.
+The clients' heap was 0.5 GB, mostly cached grants, and nearly all their goroutines waited at the admission gate. So neither memory nor a deadlock was the cause.
+Heartbeats took 2 to 6 s. In 735 of 807 logged refusals of a run on 3 cores, the leader was announced and both connections to it were open.
+
+| Cause | Fix |
+|---|---|
+| A mount took 4 s without an answer of the shard for a failure, although its node was sending. | A leader without a majority steps down within 1.4 s. Any byte from the announced leader's node, 2 s or more into the silence, therefore postpones the refusal until 3 s later. No failure can send such a byte, so its refusal is as early as before. |
+| A leader that had won its election, but was still applying its log, looked like none. | Its node names itself in `CODE_NOT_LEADER`, which counts in the same way. |
+| A shard ignored the `CODE_PENDING` with which its peer's node answers a queued heartbeat. | That counts in the same way. |
+| A shard that relayed a probe discarded an answer after 500 ms. A remote mount that answered every probe in 600 ms was fenced. | The relay waits for as long as the owner asks. |
+| A probe waited behind seconds of unread replies, while the mount kept sending heartbeats. | Any message of the mount restarts the count. Probes do not count while the leader lacks its lease, or the relaying shard is silent. |
+| A node closed a mount's connection after 1.2 to 2.4 s of silence, and then could not deliver probes. | It waits 30 s. |
+
+| Program, in alternating runs | Refused calls |
+|---|---|
+| Before | 3,162; 2,515; 2,875 |
+| All fixes but the second | 0; 0; 57 |
+| Those, and a mount that waits for a heartbeat's answer before the next, for up to 1.5 s (not kept) | 0; 280; 2 |
+
+In the run with 57, the machine's disk stalled, and 26 leaders stepped down. None of the nine runs had a fence, so only the tests show the fixes of the fence. The fixes were not measured separately.
+
+**Wrong guess.** I took the heartbeats for the nodes' main load. A profile had about 10% for them, and their flow control changed nothing.
+
+**Cost.** A shard whose goroutine is blocked on a node that keeps leading is refused after a minute instead of 4 s. A mount that sends but never reads keeps its write leases. A writer whose own site's shard is down is fenced after 4 s instead of 3.
+
+## What remains
+
+On 3 cores, a node has 5% of a core, of which an idle one needs over 3%. Raft's heartbeats are then late, leaders change, and shards have none for seconds. One run had 10,815 refusals before, and one with most of the fixes had 1,221 and a fence.
+Longer election timeouts would delay each real failover beyond the 4 s after which its calls are refused.
+
+**Left to try.** A peer learns nothing of a leader that is elected but still applies its log. Nodes also return leaderships to the preferred node during an overload.
+
+**Tests.** `TestRequestWaitsWhileTheNodeOfItsLeaderRuns`, `TestRequestWaitsForAnElectedLeaderThatAppliesItsLog`, `TestPeerIsReachableWhileHeartbeatsWaitInItsQueue`, `TestMountThatAnswersLateKeepsItsWriteLease`, `TestNodeKeepsTheConnectionOfAStalledMount`.
+`known/overloaded_nodes_refuse_calls` gives three nodes a thousandth of a core, which equals a pause, and is an expected failure.

@@ -26,17 +26,29 @@ The owner still asks for the release, so that later walks get a lease. The `stat
 
 **Cost.** A walk through a directory that is being filled gets no lease. Through one whose writer has died, that lasts until a call needs its listing, its times or a missing name.
 
-## Open: one timeout for each file
+## Fixed: a killed mount process
+
+Its watchdog has the proof that the other attempts lacked. Once it has dropped the kernel's pages and the last thread of the mount has ended, it executes `roamfs report-mount-exit`, which closes the device and tells each shard of the site.
+A shard that knows the mount logs the exit, so it outlasts failovers. A call that needs one of its files or locks then fences it without probes, and the shard answers another site's probe with `CODE_GONE`.
+The fence still waits for the read leases, because the dead mount's kernel caches attributes until they expire. That is one wait for all files.
+
+The script's `ls -l` takes 0.0 s instead of 21.4 s (Linux 7.3.0). The end of a TCP connection would have been simpler, but a proxy or firewall can end that of a live mount.
+
+**Cost.** The watchdog outlives a killed mount by up to 2 s. Each shard stores the IDs of its last 1,024 exited mounts.
+
+**Tests.** `TestFilesOfAnExitedMountNeedNoProbes`, `history/dead_mount_is_fenced_per_fragment`. In the random simulation, every second crashed mount reports its exit.
+
+## Open: one timeout for each file of a silent mount
 
 `ls -l` is a series of calls, and asks for the second file only when the first has returned. A mount that is paused looks like a dead one until it resumes. So either each file gets its own 3 s, or some file is fenced less than 3 s after its first request.
-`history/dead_mount_is_fenced_per_fragment` requires the second and `sealing/short_wait_fences_paused_mount` the first, and only proof of the mount's death could satisfy both. Its watchdog has that proof after a kill, but no connection, and nothing has it after a power loss.
+`history/dead_mount_is_fenced_per_fragment` requires the second and `sealing/short_wait_fences_paused_mount` the first, and only proof of the mount's death could satisfy both. Nothing has that proof after a power loss.
 
 **Second attempt, dropped.** After a listing, the first wait for a silent writer started the probes of its other files in that directory, and a file was fenced only once a call really waited for it. In the simulation, five files then took under 6 s.
 The real `ls -l` took 6.5 s, because it first waited for the directory itself. And the same thread's `open` of a second file would have discarded that file's writes at once, which is the loss that undid the first attempt.
 
 A mount that cannot trace its callers also still waits for each directory of a path: the kernel asks for permissions and for `stat` with one request.
 
-**Test.** `history/dead_mount_is_fenced_per_fragment` is an expected failure for its `ls -l`.
+**Test.** `history/dead_mount_is_fenced_per_fragment --watchdog` is an expected failure for its `ls -l`.
 
 ## Open: a failover restarts the wait
 
