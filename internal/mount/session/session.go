@@ -43,7 +43,7 @@ func (connection *Connection) ReportExit(ctx context.Context, mount uint64) {
 	session := connection.newSession(mount, nil, 0)
 	session.MarkExited()
 	session.Start()
-	session.Session.ReportExit(ctx)
+	session.ReportExit(ctx)
 	close(session.closed)
 	connection.removeSession(session)
 }
