@@ -12,6 +12,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/gateway"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
@@ -147,6 +148,29 @@ func TestCacheOfThirdSiteServesDuringCut(t *testing.T) {
 	cluster.cutOffSite(1)
 	requireError(t, cluster.sites[3].readExtents(extents[0]), nil)
 	requireError(t, cluster.sites[3].readExtents(extents[1]), extentrpc.ErrUnreachable)
+}
+
+func TestExtentOfRemovedSiteIsLostOnlyIfAllSitesLackIt(t *testing.T) {
+	t.Parallel()
+	const removedSite = 3
+	cluster := startCluster(t, 2, func(config *ServiceConfig) {
+		config.IsSiteRemoved = func(site uint32) bool { return site == removedSite }
+	})
+	holder, reader := cluster.sites[1], cluster.sites[2]
+	requireError(t, reader.readExtents(holder.newExtent(100).withSite(removedSite)), extentrpc.ErrNotFound)
+	damaged := holder.putExtent(100)
+	for node := uint32(1); node <= 3; node++ {
+		holder.nodes[node].corruptBlock(damaged, 0)
+	}
+	requireError(t, reader.readExtents(damaged.withSite(removedSite)), extentrpc.ErrCorrupt)
+	intact := holder.putExtent(100).withSite(removedSite)
+	cluster.cutOffSite(1)
+	requireError(t, reader.readExtents(intact), extentrpc.ErrUnreachable)
+	_, err := reader.warmExtent(t.Context(), intact)
+	requireError(t, err, extentrpc.ErrUnreachable)
+	requireError(t, reader.getService(1).Stage(t.Context(), []*pb.ExtentClaim{intact.claim}, demand), extentrpc.ErrUnreachable)
+	cluster.cutOffSite(removedSite)
+	requireError(t, reader.readExtents(intact), nil)
 }
 
 // A node that has just rejoined its site still counts its own isolation as the other site's silence.

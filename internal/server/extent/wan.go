@@ -75,20 +75,35 @@ func (service *Service) callSite(ctx context.Context, site uint32, priority *gat
 
 // receiveFromAnySite makes one attempt to set the result of active. Extent.site costs one round
 // trip. Only if it fails are the other sites asked, and its error is returned if they fail too.
+// A removed site has given no answer, so the result then depends on the others.
 func (service *Service) receiveFromAnySite(ctx context.Context, active *fetch) error {
 	sourceErr := service.checkRemoval(active.extent.Site)
-	if sourceErr == nil {
+	isRemoved := sourceErr != nil
+	if !isRemoved {
 		sourceErr = service.receiveFromSite(ctx, active.extent.Site, active)
 	}
 	if sourceErr == nil || errors.Is(sourceErr, extentrpc.ErrInvalid) || ctx.Err() != nil {
 		return sourceErr
 	}
-	site, isFound := service.locateCopy(ctx, active, extentrpc.IsUnavailable(sourceErr))
-	if !isFound {
+	site, failures := service.locateCopy(ctx, active, extentrpc.IsUnavailable(sourceErr))
+	if site == 0 && isRemoved {
+		return cmp.Or(combineLocateFailures(failures), sourceErr)
+	} else if site == 0 {
 		return sourceErr
 	}
 	if err := service.receiveFromSite(ctx, site, active); err != nil {
 		return extentrpc.NewUnavailableError(sourceErr, err)
+	}
+	return nil
+}
+
+// combineLocateFailures returns nil only if each site has answered that it has no copy.
+func combineLocateFailures(failures []error) error {
+	if unanswered := slices.DeleteFunc(slices.Clone(failures), isWithoutGoodCopy); len(unanswered) > 0 {
+		return extentrpc.NewUnavailableError(unanswered...)
+	}
+	if index := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, extentrpc.ErrCorrupt) }); index >= 0 {
+		return failures[index]
 	}
 	return nil
 }
@@ -110,34 +125,37 @@ func (service *Service) receiveFromSite(ctx context.Context, site uint32, active
 	return err
 }
 
-// locateCopy returns the first site other than Extent.site that reports good blocks for active.
+// locateCopy returns the first site other than Extent.site that reports good blocks for active, or 0 and the errors received.
 // Asking all sites for the blocks themselves would save a round trip, but transfer them several times.
-func (service *Service) locateCopy(ctx context.Context, active *fetch, hasTimeout bool) (site uint32, isFound bool) {
+func (service *Service) locateCopy(ctx context.Context, active *fetch, hasTimeout bool) (site uint32, failures []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sites := slices.DeleteFunc(slices.Clone(service.config.Sites()), func(site uint32) bool { return site == active.extent.Site })
 	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Locate{Locate: extentrpc.NewRead(active.extent, active.blocks, active.priority.GetClass())}}
-	holders := make(chan uint32, len(sites))
+	type locateResult struct {
+		site uint32
+		err  error
+	}
+	results := make(chan locateResult, len(sites))
 	for _, site := range sites {
 		go func() {
-			if _, err := service.callSite(ctx, site, active.priority, request); err != nil {
-				site = 0
-			}
-			holders <- site
+			_, err := service.callSite(ctx, site, active.priority, request)
+			results <- locateResult{site, err}
 		}()
 	}
 	ticker := time.NewTicker(extentclient.SuspicionTick)
 	defer ticker.Stop()
 	for pendingCount, waited := len(sites), time.Duration(0); pendingCount > 0 && (!hasTimeout || waited < locateTimeout); {
 		select {
-		case site := <-holders:
-			if site != 0 {
-				return site, true
+		case result := <-results:
+			if result.err == nil {
+				return result.site, nil
 			}
+			failures = append(failures, result.err)
 			pendingCount--
 		case <-ticker.C:
 			waited += extentclient.SuspicionTick
 		}
 	}
-	return 0, false
+	return 0, failures
 }
