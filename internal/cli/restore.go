@@ -66,7 +66,7 @@ func restoreSnapshot(command *cobra.Command, snapshotPath, targetPath string) (e
 		return err
 	}
 	defer staging.Close()
-	if err := cloneTree(command, snapshotPath, treePath); err != nil {
+	if err := cloneTree(command, snapshotPath, treePath, !isAbsent); err != nil {
 		return err
 	}
 	restoredCount := 0
@@ -89,7 +89,8 @@ func restoreSnapshot(command *cobra.Command, snapshotPath, targetPath string) (e
 }
 
 // cloneTree creates a writable tree at treePath that shares the extents of sourcePath, and that the caller can remove.
-func cloneTree(command *cobra.Command, sourcePath, treePath string) error {
+// isMerged is that of control.UnsealParameters.
+func cloneTree(command *cobra.Command, sourcePath, treePath string, isMerged bool) error {
 	snapshot, err := control.FindNewPath(command.Context(), treePath)
 	if err != nil {
 		return err
@@ -97,7 +98,7 @@ func cloneTree(command *cobra.Command, sourcePath, treePath string) error {
 	if _, err := control.Seal.Invoke(command.Context(), sourcePath, control.SealParameters{Snapshot: snapshot}, newProgressPrinter(command)); err != nil {
 		return err
 	}
-	_, err = control.Unseal.Invoke(command.Context(), treePath, control.UnsealParameters{RequireRemovable: true}, newProgressPrinter(command))
+	_, err = control.Unseal.Invoke(command.Context(), treePath, control.UnsealParameters{RequireRemovable: true, IsStaged: true, IsMerged: isMerged}, newProgressPrinter(command))
 	return err
 }
 

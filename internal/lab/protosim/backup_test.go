@@ -131,7 +131,7 @@ var backupCommands = map[string]backupCommand{
 		_ = sealedtree.AddCopies(treeCluster{user, fixture.root}, nil, fixture.root, 1<<3)
 	}},
 	"unseal": {paths: []string{"library/oak"}, endsBackup: true, run: func(fixture *backupFixture, user *mount) {
-		user.unsealTree(fixture.name, sealedtree.Unseal)
+		user.unsealTree(fixture.name, unsealWithoutHolds)
 	}},
 }
 
@@ -176,7 +176,7 @@ func TestUnsealIsDecidedOnceAfterLossOfCoordinator(t *testing.T) {
 		runScenario(t, func(sim *simulation) {
 			started := newBackupFixture(sim)
 			sim.dropResolves(informedSite)
-			started.mounts[1].startTask(func() { started.mounts[1].unsealTree(started.name, sealedtree.Unseal) })
+			started.mounts[1].startTask(func() { started.mounts[1].unsealTree(started.name, unsealWithoutHolds) })
 			sim.waitUntil("site 3 has committed", time.Minute, func() bool { return !sim.model.isLinked(started.root) })
 			sim.runFor(time.Second)
 			sim.recoverFromLoss(3)

@@ -123,7 +123,12 @@ func (mount *mount) sealTree(source uint64, name subject, copySites uint32) (roo
 	return root
 }
 
-// unsealTree calls sealedtree.Unseal or sealedtree.Remove if name is a sealed root.
+func unsealWithoutHolds(cluster sealedtree.Cluster, caller *pb.Credentials, directory uint64, name string, root uint64) error {
+	_, err := sealedtree.Unseal(cluster, caller, directory, name, root, nil)
+	return err
+}
+
+// unsealTree calls unsealWithoutHolds or sealedtree.Remove if name is a sealed root.
 func (mount *mount) unsealTree(name subject, unseal func(sealedtree.Cluster, *pb.Credentials, uint64, string, uint64) error) {
 	defer mount.lockSubjects(name)()
 	if root := mount.lookUpEntry(name).GetChild(); fragment.IsSealed(root) {
@@ -172,7 +177,7 @@ func (load *workload) changeRandomSeal(mount *mount) {
 	case sim.drawChance(0.3) || len(sim.model.ids) > 100:
 		mount.unsealTree(sim.model.getCurrent(root).links[0], sealedtree.Remove)
 	default:
-		mount.unsealTree(sim.model.getCurrent(root).links[0], sealedtree.Unseal)
+		mount.unsealTree(sim.model.getCurrent(root).links[0], unsealWithoutHolds)
 	}
 }
 

@@ -36,6 +36,9 @@ type UnsealParameters struct {
 	Remove bool `json:"remove"`
 	// RequireRemovable fails unless the caller could delete all of the unsealed tree.
 	RequireRemovable bool `json:"require_removable,omitempty"`
+	// IsStaged states that the tree will be renamed into the parent of its parent. IsMerged is that of volume.RestoreTarget.
+	IsStaged bool `json:"is_staged,omitempty"`
+	IsMerged bool `json:"is_merged,omitempty"`
 }
 
 // CanonicalPath is a path from a mount point, without symbolic links.
@@ -161,6 +164,13 @@ func (methods *placement) unsealTree(ctx context.Context, call *Call, parameters
 	}
 	if err != nil {
 		return none, err
+	}
+	if parameters.IsStaged {
+		if len(steps) < 3 || parameters.Remove {
+			return none, fmt.Errorf("is_staged needs a tree in a subdirectory, and excludes remove: %w", syscall.EINVAL)
+		}
+		target := volume.RestoreTarget{Directory: steps[len(steps)-3].inode.ID, IsMerged: parameters.IsMerged}
+		return none, methods.volume.UnsealForRestore(ctx, call.Caller, name, target, call.ReportProgress)
 	}
 	return none, methods.volume.Unseal(ctx, call.Caller, name, parameters.Remove, call.ReportProgress)
 }

@@ -85,20 +85,28 @@ func (volume *Volume) Seal(ctx context.Context, caller *pb.Credentials, request 
 // Unseal replaces the sealed tree at name by an ordinary one with the same content, which this site owns, or
 // with isRemoved by nothing. report is Subtree.Report.
 func (volume *Volume) Unseal(ctx context.Context, caller *pb.Credentials, name Name, isRemoved bool, report func(Progress)) error {
+	cluster := &treeCluster{volume: volume, ctx: ctx, report: report}
+	return volume.replaceSealedTree(ctx, caller, name, func(caller *pb.Credentials, root uint64) error {
+		if isRemoved {
+			return sealedtree.Remove(cluster, caller, name.Directory, name.Name, root)
+		}
+		return cluster.unsealWithLocalHold(caller, name, root)
+	})
+}
+
+// replaceSealedTree is changeTreeName for a name that must be a sealed root.
+func (volume *Volume) replaceSealedTree(ctx context.Context, caller *pb.Credentials, name Name, replace func(claimant *pb.Credentials, root uint64) error) error {
 	if fragment.IsSealed(name.Directory) {
 		return fmt.Errorf("it is not the root of its sealed tree: %w", syscall.EROFS)
 	}
 	return volume.changeTreeName(ctx, caller, name, func(caller *pb.Credentials, root uint64) error {
-		cluster := &treeCluster{volume: volume, ctx: ctx, report: report}
 		switch {
 		case root == 0:
 			return syscall.ENOENT
 		case !fragment.IsSealed(root):
 			return fmt.Errorf("it is not sealed: %w", syscall.EINVAL)
-		case isRemoved:
-			return sealedtree.Remove(cluster, caller, name.Directory, name.Name, root)
 		}
-		return sealedtree.Unseal(cluster, caller, name.Directory, name.Name, root)
+		return replace(caller, root)
 	})
 }
 

@@ -2,6 +2,7 @@ package sealedtree
 
 import (
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"syscall"
@@ -39,6 +40,8 @@ type restorer struct {
 	tree    *Tree
 	// created has the new fragment of each node, by index.
 	created []uint64
+	// holdSites has the hold of each node that gets one, by ID.
+	holdSites map[uint64]uint32
 }
 
 // restoredName is one entry of the sealed tree.
@@ -60,27 +63,29 @@ func (name *restoredName) formatPath() string {
 }
 
 // Unseal is Remove that puts an ordinary tree with the same content, at the mount's site, in the place of root.
-func Unseal(cluster Cluster, caller *pb.Credentials, directory uint64, name string, root uint64) error {
+// holdSites has the holds of subtrees, by the ID of their top node. created has the new fragment of each node, by index.
+func Unseal(cluster Cluster, caller *pb.Credentials, directory uint64, name string, root uint64, holdSites map[uint64]uint32) (created []uint64, err error) {
 	tree, err := loadPermittedTree(cluster, caller, root)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	top, err := tree.decodeNode(root)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	draft, err := createDraft(cluster, caller, root, &pb.Inode{Mode: ownerAccess, Uid: top.Inode.Uid, Gid: top.Inode.Gid})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer cluster.HoldDraft(draft)()
 	// The new inodes get the owners that the tree had, whoever unseals it.
 	restore := &restorer{cluster: cluster, caller: permission.SkipChecks(caller), tree: tree, created: make([]uint64, len(tree.encoded))}
-	restore.created[0] = draft
+	restore.created[0], restore.holdSites = draft, map[uint64]uint32{}
+	maps.Copy(restore.holdSites, holdSites)
 	if err := restore.fillDraft(top); err != nil {
-		return err
+		return nil, err
 	}
-	return publishDraft(cluster, caller, &pb.Publish{Directory: directory, Name: []byte(name), Replaced: root, Draft: draft})
+	return restore.created, publishDraft(cluster, caller, &pb.Publish{Directory: directory, Name: []byte(name), Replaced: root, Draft: draft})
 }
 
 // CheckRemovable fails with EACCES unless caller could remove each name of the tree that Unseal makes of root.
@@ -122,6 +127,14 @@ func CheckRemovable(cluster Cluster, caller *pb.Credentials, root uint64) error 
 func (restore *restorer) fillDraft(top *pb.SealedNode) error {
 	levels, links, err := restore.listNames(top)
 	if err != nil {
+		return err
+	}
+	for _, name := range slices.Concat(append(levels, links)...) {
+		if site := restore.holdSites[name.directory]; site != 0 {
+			restore.holdSites[name.entry.Child] = site
+		}
+	}
+	if err := restore.setHold(top.Inode.Id, 0); err != nil {
 		return err
 	}
 	for _, level := range levels {
@@ -205,8 +218,19 @@ func (restore *restorer) createNode(name restoredName) error {
 		commit := &pb.CommitWrite{Fence: firstFence, Release: true, Change: &pb.ContentChange{Slices: node.Inode.Slices, Size: template.Size, MtimeNs: template.MtimeNs}}
 		err = restore.updateFragment(reply.Created, &pb.Operation{Kind: &pb.Operation_CommitWrite{CommitWrite: commit}})
 	}
+	if err != nil {
+		return err
+	}
 	restore.cluster.ReportProgress(1, template.Size)
-	return err
+	return restore.setHold(name.entry.Child, restore.holdSites[name.directory])
+}
+
+// setHold sets the hold of the new fragment of id, which was created with that of inheritedSite.
+func (restore *restorer) setHold(id uint64, inheritedSite uint32) error {
+	if restore.holdSites[id] == inheritedSite {
+		return nil
+	}
+	return restore.updateFragment(restore.getCreated(id), &pb.Operation{Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: restore.holdSites[id]}}})
 }
 
 func (restore *restorer) updateFragment(id uint64, operation *pb.Operation) error {
