@@ -30,7 +30,7 @@ type Distribution struct {
 // A fragment is a file or a directory.
 type Progress struct {
 	DoneFragments, TotalFragments, DoneBytes, TotalBytes uint64
-	// SkippedSealedTrees counts the sealed trees that a move has left at other sites than its destination.
+	// SkippedSealedTrees counts the sealed trees that a move has left, wholly or in part, at other sites than its destination.
 	SkippedSealedTrees uint64
 }
 

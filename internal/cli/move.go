@@ -14,7 +14,8 @@ func newMoveCommand() *cobra.Command {
 		Long: `Hand PATH and everything below it to a site. The files stay usable everywhere during the move,
 and may later follow their use again; "roamfs hold" prevents that. Held files move too, and then
 stay at the destination until the next "roamfs hold". You must own each file and directory, or be
-able to write it. Sealed trees stay where they are, and the result counts those at other sites.`,
+able to write it. Sealed trees stay where they are, and the result counts those that SITE does
+not own or does not store completely.`,
 		Example: "  roamfs move /studio/shots/s010 --to tokyo --wait",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

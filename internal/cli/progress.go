@@ -57,7 +57,7 @@ func runWithProgress(command *cobra.Command, outcome string, operation func(repo
 		outcome += fmt.Sprintf(" (%s, %s, %.1f s)", english.Plural(int(latest.TotalFragments), "fragment", ""), humanize.IBytes(latest.TotalBytes), seconds)
 	}
 	if latest.SkippedSealedTrees > 0 {
-		outcome += fmt.Sprintf(`, except for %s at other sites. Sealed trees do not move; "roamfs seal --copy-at" copies them`,
+		outcome += fmt.Sprintf(`, except for %s wholly or partly at other sites. Sealed trees do not move; "roamfs seal --copy-at" copies them`,
 			english.Plural(int(latest.SkippedSealedTrees), "sealed tree", ""))
 	}
 	fmt.Fprintln(command.ErrOrStderr(), outcome)

@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -21,7 +22,7 @@ func checkMovable(subtree Subtree) error {
 // processSealed passes ids and the nodes below them to walk.visitSealed, with the grant of their root.
 func (walk *walk) processSealed(ctx context.Context, root *pb.Grant, ids ...uint64) error {
 	if walk.visitSealed == nil {
-		if walk.destinationSite != 0 && root.OwnerSite != walk.destinationSite {
+		if walk.destinationSite != 0 && !isOwnedAndStoredAt(root, walk.destinationSite) {
 			walk.countSkippedTree(root.Inode.Id)
 		}
 		return nil
@@ -62,6 +63,13 @@ func addSealedBytes(bytesBySite map[uint32]uint64, grant *pb.Grant, seal *pb.Sea
 	for _, site := range fragment.ListSites(seal.GetCompleteSites()) {
 		bytesBySite[site] += sum
 	}
+}
+
+// isOwnedAndStoredAt reports whether site owns the sealed tree of root and stores all its extents.
+func isOwnedAndStoredAt(root *pb.Grant, site uint32) bool {
+	seal := root.Inode.Seal
+	isForeign := func(share *pb.SealShare) bool { return share.Site != site && seal.SalvagedSites&(1<<share.Site) == 0 }
+	return root.OwnerSite == site && (seal.GetCompleteSites()&(1<<site) != 0 || !slices.ContainsFunc(seal.GetShares(), isForeign))
 }
 
 // countSkippedTree counts root once in all passes.

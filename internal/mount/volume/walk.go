@@ -37,7 +37,7 @@ type Subtree struct {
 // Progress is the state of a subtree operation. The totals grow while the subtree is walked.
 type Progress struct {
 	DoneFragments, TotalFragments, DoneBytes, TotalBytes uint64
-	// SkippedSealedTrees counts the sealed trees that a move has left at other sites than its destination.
+	// SkippedSealedTrees counts the sealed trees that a move has left, wholly or in part, at other sites than its destination.
 	SkippedSealedTrees uint64
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -105,6 +106,25 @@ func TestMoveCountsSealedTreesAtOtherSites(t *testing.T) {
 		requireErrno(t, far.MoveTree(ctx, Subtree{Root: library, Report: func(current Progress) { progress = current }}, site, true), 0)
 		if progress.SkippedSealedTrees != expectedCount {
 			t.Errorf("the move to site %d reports %+v, expected %d skipped sealed trees", site, progress, expectedCount)
+		}
+	}
+}
+
+func TestMoveCountsOwnSealedTreeWithExtentsAtAnotherSite(t *testing.T) {
+	_, near, far := startTwoSites(t)
+	ctx, frames := t.Context(), near.makeSubdirectory(near.makeDirectory("shot"), "frames")
+	requireErrno(t, far.HoldTree(ctx, nil, Subtree{Root: frames}, 2), 0)
+	far.saveFile(frames, "frame", generateBytes(1, 100_000))
+	for _, step := range []struct {
+		copySites     []uint32
+		expectedCount uint64
+	}{{nil, 1}, {[]uint32{1}, 0}} {
+		request := SealRequest{Source: near.lookUpName(fragment.RootID, "shot"), Target: Name{fragment.RootID, "shot"}, CopySites: step.copySites, Wait: step.copySites != nil}
+		requireErrno(t, near.Seal(ctx, nil, request), 0)
+		var progress Progress
+		requireErrno(t, near.MoveTree(ctx, Subtree{Root: fragment.RootID, Report: func(current Progress) { progress = current }}, 1, true), 0)
+		if progress.SkippedSealedTrees != step.expectedCount {
+			t.Errorf("with copies at %v the move reports %+v, expected %d skipped sealed trees", step.copySites, progress, step.expectedCount)
 		}
 	}
 }
