@@ -251,7 +251,7 @@ const (
 )
 
 // Lock takes or converts the file's flock(2) lock, and waits until that is possible or ctx ends. The
-// lock holds against all clients and mounts at all sites. It ends when its holder dies.
+// lock holds against all clients and mounts at all sites. It ends when its holder dies. A conversion that fails may have lost the earlier lock.
 func (file *File) Lock(ctx context.Context, mode LockMode) error {
 	return file.takeLock(ctx, mode, true)
 }
@@ -276,5 +276,10 @@ func (file *File) takeLock(ctx context.Context, mode LockMode, wait bool) error 
 func (file *File) setLock(ctx context.Context, lockType pb.LockType, wait bool) error {
 	file.lockOwner.CompareAndSwap(0, lastLockOwner.Add(1))
 	lock := &pb.Lock{Owner: file.lockOwner.Load(), Type: lockType, End: math.MaxUint64, IsFlock: true}
-	return file.useHandle("flock", true, func(context.Context) error { return file.handle.SetLock(ctx, lock, wait) })
+	return file.useHandle("flock", true, func(context.Context) error {
+		if wait {
+			return file.handle.WaitForFlock(ctx, lock)
+		}
+		return file.handle.SetLock(ctx, lock, false)
+	})
 }

@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/client"
 	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
@@ -29,4 +32,23 @@ func TestTruncateFailsForGoodAfterALostLock(t *testing.T) {
 	if requireSuccess(t, err); info.Size() != 0 {
 		t.Errorf("the file has %d bytes, expected 0", info.Size())
 	}
+}
+
+func TestLockThatIsGrantedAfterItsDeadlineIsUndone(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{SiteCount: 2, ShardCount: 2})
+	near := openFile(t, dialSite(t, cluster, 1), "/file", os.O_RDWR|os.O_CREATE)
+	farClient := dialSite(t, cluster, 2)
+	far, successor := openFile(t, farClient, "/file", os.O_RDONLY), openFile(t, farClient, "/file", os.O_RDONLY)
+	cluster.SetSiteDown(2, true)
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	err := far.Lock(ctx, client.LockExclusive)
+	cluster.SetSiteDown(2, false)
+	requireError(t, err, context.DeadlineExceeded)
+	cluster.WaitUntil("the owner is reachable", func() bool {
+		err = successor.TryLock(client.LockShared) // It follows the abandoned request.
+		return !errors.Is(err, syscall.EHOSTUNREACH)
+	})
+	requireSuccess(t, errors.Join(err, near.TryLock(client.LockShared)))
 }

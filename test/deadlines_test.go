@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -18,6 +19,8 @@ import (
 	"github.com/guhl-pictures/roamfs/client"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
+
+var deadlineSeed = flag.Uint64("deadline-seed", 1, "the seed of the calls and their deadlines")
 
 // directoryState has the content of each of the names of one client. An existing file's begins with "=".
 type directoryState [3]string
@@ -127,7 +130,7 @@ func TestCallsWithDeadlinesNeverTakeEffectLate(t *testing.T) {
 		mount := sites[index%len(sites)].Mounts[0]
 		dialled, err := client.Dial(client.Config{ClusterFile: mount.ClusterPath, CertificateFile: mount.CertificatePath}, client.Options{})
 		harness.RequireNoError(t, err)
-		user := &deadlineClient{Client: dialled, directory: fmt.Sprint("shot/", index), random: rand.New(rand.NewPCG(1, uint64(index))), states: map[directoryState]bool{{}: true}, replacementCounts: map[bool]int{}}
+		user := &deadlineClient{Client: dialled, directory: fmt.Sprint("shot/", index), random: rand.New(rand.NewPCG(*deadlineSeed, uint64(index))), states: map[directoryState]bool{{}: true}, replacementCounts: map[bool]int{}}
 		users[index] = user
 		harness.RequireNoError(t, user.Mkdir(t.Context(), user.directory, 0o755))
 		group.Go(func() (err error) {

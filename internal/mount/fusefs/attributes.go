@@ -141,7 +141,7 @@ func (fs *fileSystem) applyChange(request request, change *pb.SetAttributes) (vo
 	if caller.HasUnknownGroups && (!request.hasRootSquash || request.Uid != 0) && change.GetMode()&syscall.S_ISGID != 0 {
 		caller.Groups = fs.cache.ListKernelGroups(request.NodeId)
 	}
-	return fs.backend.SetAttributes(uninterruptible, caller, request.id, change)
+	return fs.backend.SetAttributes(fs.requireDatabaseLocks(uninterruptible, fs.cache.ListDentries(request.NodeId), request.holdsLock), caller, request.id, change)
 }
 
 func convertChange(input *fuse.SetAttrIn) *pb.SetAttributes {

@@ -6,8 +6,10 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -37,6 +39,8 @@ type journalChecks struct {
 }
 
 type sharedLock struct {
+	handle          Handle
+	owner           uint64
 	thread, process uint32
 	eventNumber     uint64
 	// isVerified states that a thread has used the database without a refusal. No writer can leave a journal until the unlock.
@@ -66,7 +70,7 @@ func (fs *fileSystem) recordLockResult(request request, lock *pb.Lock, err error
 	case lock.Type == pb.LockType_LOCK_TYPE_UNLOCK:
 		fs.journals.removeLock(request.id, lock.Owner)
 	case err == nil && lock.Type == pb.LockType_LOCK_TYPE_SHARED && lock.Start == sqliteSharedStart && lock.End == sqliteSharedEnd:
-		if fs.journals.addLock(request, lock) {
+		if input, _ := fusedev.ParseInput[fuse.LkIn](request.Request); fs.journals.addLock(request, lock, fs.getHandle(input.Fh)) {
 			fs.cache.ExpireAttributes(request.NodeId)
 		}
 	case err == nil && lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE:
@@ -76,7 +80,7 @@ func (fs *fileSystem) recordLockResult(request request, lock *pb.Lock, err error
 
 // addLock reports whether the lock is unverified. No check of the journal follows the downgrade of an exclusive lock. But a recovery
 // repeats its stat under that lock, and after a refusal it downgrades without a rollback.
-func (checks *journalChecks) addLock(request request, lock *pb.Lock) bool {
+func (checks *journalChecks) addLock(request request, lock *pb.Lock, handle Handle) bool {
 	checks.mutex.Lock()
 	defer checks.mutex.Unlock()
 	if checks.locks[request.id] == nil {
@@ -88,7 +92,9 @@ func (checks *journalChecks) addLock(request request, lock *pb.Lock) bool {
 		held.isVerified.Store(false)
 		return true
 	}
-	checks.locks[request.id][lock.Owner] = &sharedLock{thread: request.Pid, process: lock.Pid, eventNumber: checks.eventCount.Add(1)}
+	checks.locks[request.id][lock.Owner] = &sharedLock{
+		handle: handle, owner: lock.Owner, thread: request.Pid, process: lock.Pid, eventNumber: checks.eventCount.Add(1),
+	}
 	return true
 }
 

@@ -147,7 +147,8 @@ func (fs *fileSystem) removeName(request request) error {
 		return err
 	}
 	fs.cache.BeginUnlink(child)
-	err := remove(volume.WithRemovedChild(fs.applyRequiredChild(uninterruptible, request), child), request.getCaller(), name.Directory, name.Name)
+	ctx := fs.requireDatabaseLocks(uninterruptible, []kernelcache.Name{kernelName}, request.holdsLock)
+	err := remove(volume.WithRemovedChild(fs.applyRequiredChild(ctx, request), child), request.getCaller(), name.Directory, name.Name)
 	if err == nil {
 		fs.cache.RecordDentry(kernelName, 0)
 		fs.cache.RecordUnlink(child)

@@ -175,7 +175,7 @@ func (volume *Volume) mutateUnbuffered(ctx context.Context, file uint64, mutatio
 		return nil, err
 	}
 	defer writer.operation.Unlock()
-	reply, err := volume.sendUnderLocks(ctx, state, mutation, lockLossCount)
+	reply, err := volume.sendUnderPrecondition(ctx, state, mutation, lockLossCount)
 	// The next write must not build on a size that a delayed copy of the mutation can still change.
 	writer.isUncertain = writer.isUncertain || writer.Fence != 0 && session.IsOutcomeUnknown(err)
 	return reply, err

@@ -178,6 +178,9 @@ func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, isLe
 		if err := getMandatoryAccess(ctx, writer.state.id).fetchLocks(ctx, writer.volume, writer.state.id); err != nil {
 			return err
 		}
+		if err := checkPrecondition(ctx); err != nil {
+			return err
+		}
 		if writer.peekLeasedInode() != nil {
 			RunWriteHook(ctx) // The lease can end while it waits.
 			if base := writer.peekLeasedInode(); base != nil {

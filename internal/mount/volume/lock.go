@@ -76,7 +76,7 @@ func (handle *Handle) waitForLock(ctx context.Context, lock *pb.Lock, waiter *lo
 	table.mutex.Lock()
 	// The holder of a flock(2) lock does not queue: only a real conflict may cost it that lock.
 	mayQueue := !lock.IsFlock || table.holders[getLockOwner(lock)] == nil
-	err := handle.attemptLock(lock, mayQueue, mayQueue)
+	err := handle.attemptAwaitedLock(ctx, lock, mayQueue, mayQueue)
 	if !errors.Is(err, syscall.EAGAIN) {
 		table.mutex.Unlock()
 		return err
@@ -91,7 +91,7 @@ func (handle *Handle) waitForLock(ctx context.Context, lock *pb.Lock, waiter *lo
 	for errors.Is(err, syscall.EAGAIN) {
 		if err = waiter.waitForTurn(ctx); err == nil {
 			table.mutex.Lock()
-			err = handle.attemptLock(lock, true, false)
+			err = handle.attemptAwaitedLock(ctx, lock, true, false)
 			table.mutex.Unlock()
 		}
 	}

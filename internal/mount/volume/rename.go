@@ -104,6 +104,9 @@ func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, na
 			return err
 		}
 		remove := &pb.Remove{Directory: name.Directory, Entry: current[0].entry}
+		if remove.ChildVersion, err = volume.fetchRequiredVersion(ctx, child); err != nil {
+			return err
+		}
 		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: claimant, Kind: &pb.Mutation_Remove{Remove: remove}}, child)
 	})
 }

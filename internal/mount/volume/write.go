@@ -51,8 +51,7 @@ func (handle *Handle) writeBytes(ctx context.Context, write *writeRequest) error
 		return err
 	}
 	access := getMandatoryAccess(ctx, handle.state.id)
-	if access != nil {
-		write.needsLease = true
+	if write.needsLease = access != nil || hasPrecondition(ctx); access != nil {
 		if err := handle.volume.commitCreates(handle.state.id); err != nil { // fetchLocks needs the file at its owner.
 			return err
 		}

@@ -36,9 +36,11 @@ func planOperations(mutation *pb.Mutation, parent *pb.Inode) ([]*pb.Operation, s
 		}, checkEntry(directory, entry)
 	case *pb.Mutation_Remove:
 		directory, entry := kind.Remove.GetDirectory(), kind.Remove.GetEntry()
+		unlink := makeChangeLink(entry.GetChild(), &pb.ParentLink{Directory: directory, Name: entry.GetName()}, nil)
+		unlink.RequiredVersion = kind.Remove.GetChildVersion()
 		return []*pb.Operation{
 			markRelink(makeSetEntry(directory, entry.GetName(), nil, entry), fragment.IsDirectory(entry.GetChild())),
-			makeChangeLink(entry.GetChild(), &pb.ParentLink{Directory: directory, Name: entry.GetName()}, nil),
+			unlink,
 		}, checkEntry(directory, entry)
 	case *pb.Mutation_Rename:
 		return planRename(kind.Rename)
@@ -46,6 +48,7 @@ func planOperations(mutation *pb.Mutation, parent *pb.Inode) ([]*pb.Operation, s
 		update := kind.Update
 		return []*pb.Operation{{
 			Fragment: update.GetFragment(), Kind: update.GetKind(), RequireLock: update.GetRequireLock(), IsBlocking: update.GetIsBlocking(),
+			RequiredVersion: update.GetRequiredVersion(),
 		}}, checkUpdate(update)
 	}
 	return nil, syscall.ENOSYS

@@ -104,6 +104,9 @@ func (edit *change) applyOperations(operations []*pb.Operation) error {
 		if err := cmp.Or(edit.checkMutable(inode.Inode, operation), edit.checkPermission(inode.Inode, operation)); err != nil {
 			return err
 		}
+		if !edit.isPrepared && operation.RequiredVersion != 0 && operation.RequiredVersion != inode.baseVersion {
+			return errConflict
+		}
 		dataVersion := inode.DataVersion
 		if err := edit.applyOperation(inode, operation); err != nil {
 			return err

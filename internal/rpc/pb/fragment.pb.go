@@ -1476,6 +1476,8 @@ type Operation struct {
 	RequireLock bool `protobuf:"varint,40,opt,name=require_lock,json=requireLock,proto3" json:"require_lock,omitempty"`
 	// is_blocking fails a set_lock with EAGAIN if an earlier waiter could take a conflicting lock now.
 	IsBlocking bool `protobuf:"varint,41,opt,name=is_blocking,json=isBlocking,proto3" json:"is_blocking,omitempty"`
+	// required_version, if not 0, fails the operation with CODE_CONFLICT unless the inode has that version.
+	RequiredVersion uint64 `protobuf:"varint,42,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	// draft, if not 0, is published by the same mutation. Its freeze does not hold the operation back.
 	Draft         uint64 `protobuf:"fixed64,52,opt,name=draft,proto3" json:"draft,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1732,6 +1734,13 @@ func (x *Operation) GetIsBlocking() bool {
 		return x.IsBlocking
 	}
 	return false
+}
+
+func (x *Operation) GetRequiredVersion() uint64 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
 }
 
 func (x *Operation) GetDraft() uint64 {
@@ -3292,7 +3301,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\xf6\t\n" +
+	"sourceSite\"\xa1\n" +
+	"\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -3323,7 +3333,8 @@ const file_fragment_proto_rawDesc = "" +
 	"isImplicit\x12!\n" +
 	"\frequire_lock\x18( \x01(\bR\vrequireLock\x12\x1f\n" +
 	"\vis_blocking\x18) \x01(\bR\n" +
-	"isBlocking\x12\x14\n" +
+	"isBlocking\x12)\n" +
+	"\x10required_version\x18* \x01(\x04R\x0frequiredVersion\x12\x14\n" +
 	"\x05draft\x184 \x01(\x06R\x05draftB\x06\n" +
 	"\x04kind\"\b\n" +
 	"\x06Settle\"\xcd\x02\n" +

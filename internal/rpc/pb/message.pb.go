@@ -2888,7 +2888,9 @@ type Remove struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// entry is the expected current entry.
-	Entry         *Entry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry *Entry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	// child_version is Operation.required_version for the child.
+	ChildVersion  uint64 `protobuf:"varint,5,opt,name=child_version,json=childVersion,proto3" json:"child_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2935,6 +2937,13 @@ func (x *Remove) GetEntry() *Entry {
 		return x.Entry
 	}
 	return nil
+}
+
+func (x *Remove) GetChildVersion() uint64 {
+	if x != nil {
+		return x.ChildVersion
+	}
+	return 0
 }
 
 type Rename struct {
@@ -5088,10 +5097,11 @@ const file_message_proto_rawDesc = "" +
 	"\x04kind\"I\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
-	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\"W\n" +
+	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\"|\n" +
 	"\x06Remove\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
-	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entryJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xd0\x02\n" +
+	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\x12#\n" +
+	"\rchild_version\x18\x05 \x01(\x04R\fchildVersionJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xd0\x02\n" +
 	"\x06Rename\x12)\n" +
 	"\x10source_directory\x18\x01 \x01(\x06R\x0fsourceDirectory\x12%\n" +
 	"\x06source\x18\x02 \x01(\v2\r.roamfs.EntryR\x06source\x12)\n" +

@@ -1,0 +1,60 @@
+package fusefs
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+)
+
+// SQLite's lock on a database also protects its journals, which are other files. A process that has lost the lock would write its
+// old pages into the next holder's journal, or remove that. So each such change requires the lock (journal/bug-743-journal-of-lost-lock.md).
+
+var journalSuffixes = []string{"-journal", "-wal"}
+
+// requireDatabaseLocks returns the context for a change of the file with names. isCaller selects the locks of the process that makes it.
+func (fs *fileSystem) requireDatabaseLocks(ctx context.Context, names []kernelcache.Name, isCaller func(*sharedLock) bool) context.Context {
+	var locks []*sharedLock
+	for _, name := range names {
+		locks = append(locks, fs.listProtectingLocks(name)...)
+	}
+	if locks = slices.DeleteFunc(locks, func(lock *sharedLock) bool { return !isCaller(lock) }); len(locks) == 0 {
+		return ctx
+	}
+	return volume.WithPrecondition(ctx, func() error {
+		for _, lock := range locks {
+			if _, _, err := lock.handle.Read(uninterruptible, nil, 0); err != nil { // No read succeeds after the loss of a lock.
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// holdsLock is isCaller for a request that names no lock owner. Thread 0 has the locks of all that it stands for.
+func (request request) holdsLock(lock *sharedLock) bool { return lock.isHeldBy(request.Pid) }
+
+// listProtectingLocks returns the locks on the databases of which name may be a journal.
+func (fs *fileSystem) listProtectingLocks(name kernelcache.Name) (locks []*sharedLock) {
+	var database uint64
+	for _, suffix := range journalSuffixes {
+		if prefix, isJournal := strings.CutSuffix(name.Name, suffix); isJournal {
+			database = fs.cache.GetDentryNodeID(kernelcache.Name{DirectoryNodeID: name.DirectoryNodeID, Name: prefix})
+		}
+	}
+	if database == 0 && !superJournalPattern.MatchString(name.Name) {
+		return nil
+	}
+	fs.journals.mutex.RLock()
+	defer fs.journals.mutex.RUnlock()
+	for file, owners := range fs.journals.locks {
+		for _, lock := range owners {
+			if file == database || database == 0 && lock.upgradeNumber != 0 {
+				locks = append(locks, lock)
+			}
+		}
+	}
+	return locks
+}
