@@ -93,6 +93,7 @@ func (request request) replyAttributes(grant *kernelcache.Grant, attributes *vol
 
 func (fs *fileSystem) setAttributes(request request) error {
 	input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request)
+	call := fs.beginLockedCall(request, request.id)
 	fs.writeBackBeforeTimes(request, input)
 	size, hasSize := input.GetSize()
 	if !hasSize {
@@ -117,18 +118,25 @@ func (fs *fileSystem) setAttributes(request request) error {
 	attributes.Expiry = 0
 	time.Sleep(fs.cache.GetChangeDelay(&attributes))
 	if change.Size != nil {
-		if marker, isMarked := fs.cache.MarkAfterTruncation(request.id); isMarked {
+		if marker, isMarked := fs.cache.MarkAfterTruncation(request.id, call, attributes.Size); isMarked {
 			attributes.Size = marker
 			time.Sleep(fs.cache.GetChangeDelay(&attributes))
 		}
 	} else {
-		fs.cache.PrepareImposedSize(&attributes, request.Pid)
+		fs.cache.PrepareImposedSize(&attributes, call)
 	}
 	request.replyAttributes(new(fs.cache.BeginGrant()), &attributes)
 	if fs.cache.ConfirmPermissions(request.NodeId, &attributes); fragment.IsDirectory(request.id) {
 		fs.cache.RecordOwnChange(request.NodeId, &attributes, request.getThread())
 	}
 	return nil
+}
+
+// beginLockedCall precedes a request whose caller holds the lock of file, and then stores a size. The reply must have no timeouts.
+func (fs *fileSystem) beginLockedCall(request request, file uint64) *kernelcache.LockedCall {
+	call := fs.cache.BeginLockedCall(file, request.Pid, request.Unique)
+	request.SetDeadline(time.Time{}, call.RecordReply)
+	return call
 }
 
 func (fs *fileSystem) applyChange(request request, change *pb.SetAttributes) (volume.Attributes, error) {

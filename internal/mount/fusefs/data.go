@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -68,6 +69,7 @@ func (fs *fileSystem) writeFile(request request, continuation *volume.Continuati
 		}
 		return nil
 	}
+	fs.cache.EndLockedCalls(request.id, request.Unique, true)
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
 	}
@@ -93,6 +95,9 @@ func (fs *fileSystem) writeFile(request request, continuation *volume.Continuati
 	if write.Finish(offset, len(data)); err == nil {
 		_ = fs.mappings.WaitForStores(request.id) // Its drops have not waited for these. After a refusal they stay queued.
 	}
+	if write.Call != nil {
+		request.SetDeadline(time.Time{}, write.Call.RecordReply)
+	}
 	if err == nil && input.Flags&syscall.O_DSYNC != 0 { // It comes from the descriptor or RWF_DSYNC. No FSYNC follows a direct write.
 		err = handle.Sync(uninterruptible)
 	}
@@ -114,7 +119,7 @@ func (fs *fileSystem) allocateRange(request request) error {
 }
 
 func (fs *fileSystem) extendFile(request request, file *openFile, size uint64) error {
-	extension := fs.cache.BeginExtension(request.id, request.Pid)
+	extension := fs.cache.BeginExtension(request.id, fs.beginLockedCall(request, request.id))
 	if err := file.handle.Extend(volume.WithWriteHook(uninterruptible, extension), size); err != nil {
 		extension.FinishExtension(0)
 		return err
@@ -159,6 +164,7 @@ func (fs *fileSystem) writeBackBeforeTimes(request request, input *fuse.SetAttrI
 func (fs *fileSystem) syncFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.FsyncIn](request.Request)
 	defer fs.cache.BeginSync(request.id)()
+	fs.cache.EndLockedCalls(request.id, request.Unique, false)
 	fs.recordEarlierRequest(request)
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err

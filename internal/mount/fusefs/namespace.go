@@ -119,7 +119,7 @@ func (fs *fileSystem) makeLink(request request) error {
 	return fs.createName(request, name, func() (volume.Entry, error) {
 		entry, err := fs.backend.Link(uninterruptible, request.getCaller(), input.Oldnodeid, name.Directory, name.Name)
 		if err == nil {
-			fs.cache.PrepareImposedSize(&entry.Attributes, request.Pid)
+			fs.cache.PrepareImposedSize(&entry.Attributes, fs.beginLockedCall(request, input.Oldnodeid))
 		}
 		return entry, err
 	})

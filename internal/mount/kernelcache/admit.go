@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
@@ -76,10 +77,13 @@ func (grant *Grant) ignoreReply(file uint64) {
 }
 
 // KeepSize prepares the result of FetchAttributes for thread's LOOKUP. If the kernel must store its permissions, and has a higher size
-// for the open file, the reply repeats that size. Nothing would tell when the kernel has finished lowering it (see KeepKernelSize).
+// for the open file, the reply repeats that size. Nothing would tell when the kernel has finished lowering it (see keepKernelSize).
 func (grant *Grant) KeepSize(attributes *volume.Attributes, thread uint32) {
 	if grant.mustKeepSize {
-		attributes.Size, attributes.Expiry = grant.cache.KeepKernelSize(attributes.ID, thread, attributes.Size), 0
+		call := &LockedCall{thread: procfs.Thread(thread)}
+		call.isReplied.Store(true)
+		call.hasEnded.Store(true) // The kernel ignores this reply after any later size.
+		attributes.Size, attributes.Expiry = grant.cache.keepKernelSize(attributes.ID, call, attributes.Size), 0
 	}
 }
 
@@ -110,7 +114,7 @@ func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayB
 func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attributes, use SizeUse, requester Requester, receivedAt instant) error {
 	cache, file := grant.cache, attributes.ID
 	delay := cache.GetChangeDelay(attributes)
-	var hasUsers, isCovered, mayIgnore, mayLower, isContended, isUncertain, areLookupsLeased bool
+	var hasUsers, isCovered, mayIgnore, mayLower, isContended, isUncertain, areLookupsLeased, mayBeRaised bool
 	var pages *pageState
 	if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
 		cache.updateNode(file, func(node *node) {
@@ -122,7 +126,7 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 			needsSize := use == SizeToKernel || use == SizeFromKernel && (hasUsers && !isCovered || pages.size.mayExceed(attributes.Size))
 			mayIgnore = !needsSize && node.sent.hasPermissions(attributes)
 			mayLower, isContended = isCovered && pages.size.mayExceed(attributes.Size), getNow() < node.contendedUntil
-			isUncertain = pages.size.isUncertain() && node.needsMarkerInReply()
+			isUncertain, mayBeRaised = pages.size.isUncertain() && pages.hasHadFills(), pages.size.misplacedAt != 0
 		})
 	}
 	mayIgnore = mayIgnore || delay > 0 && cache.skipPermissions(attributes, use, requester)
@@ -140,7 +144,7 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 	if lacksWriteLease && !mayIgnore && grant.mayAcquire {
 		return errLacksWriteLease
 	}
-	if use == SizeToKernel && areLookupsLeased && cache.lacksLeaseForStores(file) {
+	if use == SizeToKernel && (mayBeRaised || areLookupsLeased && cache.lacksLeaseForStores(file)) {
 		return errNotCovered
 	}
 	if grant.isAdmitted = true; isCovered && use != SizeToKernel {

@@ -14,14 +14,14 @@ func TestAttributeChangeKeepsTheKernelSize(t *testing.T) {
 		"newer size":          {announced: 100, expected: 100},
 		"older size":          {announced: 10, expected: resultSize},
 		"marker":              {announced: SizeMarker, expected: SizeMarker},
-		"marker with lookups": {announced: SizeMarker, pendingLookupCount: 1, expected: resultSize},
+		"marker with lookups": {announced: SizeMarker, pendingLookupCount: 1, expected: SizeMarker},
 	} {
 		t.Run(name, func(t *testing.T) {
 			file := openLeasedFile(100)
 			file.cache.updateNode(file.id, func(node *node) {
 				node.pages.size.announced, node.pages.size.pendingLookupCount = test.announced, test.pendingLookupCount
 			})
-			if size := file.cache.KeepKernelSize(file.id, 0, resultSize); size != test.expected {
+			if size := file.cache.keepKernelSize(file.id, new(LockedCall), resultSize); size != test.expected {
 				t.Errorf("the reply has size %d, expected %d", size, test.expected)
 			}
 			file.cache.updateNode(file.id, func(node *node) {
@@ -33,15 +33,15 @@ func TestAttributeChangeKeepsTheKernelSize(t *testing.T) {
 	}
 }
 
-func TestImposedSizeIsTheMarkerIfALateReplyCouldZeroAPage(t *testing.T) {
+func TestImposedSizeIsTheMarkerIfTheKernelIsLikelyToHaveAnotherSize(t *testing.T) {
 	const size = 100
 	for name, test := range map[string]struct {
 		updateNode func(*node)
 		expected   uint64
 	}{
 		"read-only file":    {func(*node) {}, size},
-		"file with stores":  {func(node *node) { node.pages.storerCount = 1 }, SizeMarker},
-		"file with appends": {func(node *node) { node.pages.storerCount, node.pages.restoration.appenderCount = 1, 1 }, size},
+		"file with stores":  {func(node *node) { node.pages.storerCount = 1 }, size},
+		"file with appends": {func(node *node) { node.pages.size.excessSize, node.pages.restoration.appenderCount = SizeMarker, 1 }, size},
 		"contended file":    {func(node *node) { node.contendedUntil = getNow().addDuration(time.Hour) }, SizeMarker},
 		"ignored decrease":  {func(node *node) { node.pages.size.excessSize = SizeMarker }, SizeMarker},
 	} {
@@ -50,7 +50,7 @@ func TestImposedSizeIsTheMarkerIfALateReplyCouldZeroAPage(t *testing.T) {
 			file.fillFirstPage(t, func() {})
 			file.cache.updateNode(file.id, test.updateNode)
 			attributes, dropCount := file.buildAttributes(), file.dropCount.Load()
-			file.cache.PrepareImposedSize(&attributes, 0)
+			file.cache.PrepareImposedSize(&attributes, new(LockedCall))
 			if isDropped := file.dropCount.Load() > dropCount; attributes.Size != test.expected || isDropped != (test.expected == SizeMarker) {
 				t.Errorf("the reply has size %d with isDropped %t, expected %d, and a drop only for the marker", attributes.Size, isDropped, test.expected)
 			}
@@ -62,7 +62,7 @@ func TestImposedMarkerFollowsAWaitingFill(t *testing.T) {
 	file := openLeasedFile(100)
 	waiting := &fill{waitingSince: getNow(), wakeup: make(chan struct{}, 1)}
 	file.cache.updateNode(file.id, func(node *node) { node.pages.size.announced, node.pages.fills = SizeMarker, []*fill{waiting} })
-	file.cache.PrepareImposedSize(new(file.buildAttributes()), 0)
+	file.cache.PrepareImposedSize(new(file.buildAttributes()), new(LockedCall))
 	file.cache.updateNode(file.id, func(node *node) {
 		if delay := time.Duration(node.pages.size.misplacedAt - waiting.waitingSince); delay < fillTimeout {
 			t.Errorf("the reply delayed the lookups of an unfinished READ after %v, expected at least %v", delay, fillTimeout)

@@ -137,6 +137,7 @@ func (cache *Cache) revokeFile(file uint64) {
 	cache.stopFills(file)
 	cache.drainFills(file)
 	cache.dropPages(file)
+	defer cache.beginSizeChange(file)()
 	cache.markSize(file)
 	cache.startLockBarrier(file)
 }

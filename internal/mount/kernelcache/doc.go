@@ -18,6 +18,7 @@
 //   - The kernel's file size is raised before a GETATTR reports a larger one, unless the kernel must
 //     apply new permissions from that reply. It is exact before a short READ is answered.
 //   - Each size that a call in progress may have read from the kernel is recorded (formersize.go, readablesize.go).
+//   - No page is filled while a call under the inode's lock may still store a size that damages it (lockedcall.go).
 //   - A truncation takes effect only if no page is dirty during it (truncation.go).
 //   - A write of this mount drops the padded last page before it extends the file (write.go).
 //   - No call returns the marker or a page's padding, unless its thread stalls between two steps in the

@@ -105,6 +105,10 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 	uncover := func() { cache.updateNode(file, func(*node) { current.isCovered = false }) }
 	length, attributes, err := read()
 	isShort := uint64(length) < current.end-current.start
+	filled := byteRange{current.start, current.start + uint64(length)}
+	if err == nil {
+		err = cache.waitForConflictingCalls(file, attributes.Size, filled, isShort, uncover)
+	}
 	// The kernel pads a short reply with zeros. If it ignores the reply's size, they are data up to its own.
 	if err == nil && isShort && !cache.checkWriteLease(file, current) { // It can have ended during the read, and the lookups need it.
 		err = errNotCovered
@@ -115,15 +119,16 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 	if err == nil && isShort {
 		cache.waitWhile(file, fillOrderTimeout, func(pages *pageState) bool { return pages.wakeFills(current.end) })
 	}
-	filled := byteRange{current.start, current.start + uint64(length)}
 	cache.waitForTruncatingLookups(file, filled)
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		switch {
+		case errors.Is(err, errLockedCallBlocked):
+			err = errLockedCallBlocked
 		case err != nil:
 		case pages.isTruncatedByLookup(filled): // The failure lets the lookup finish. The kernel repeats a read-ahead.
 			err = fmt.Errorf("the kernel is still storing the size that file %s had under an expired lease: %w", fragment.Format(file), syscall.EINTR)
-		case current.isOutdated || !current.isCovered || pages.areFillsHeld() || pages.isBeingWritten(filled),
+		case current.isOutdated || !current.isCovered || pages.areFillsHeld() || pages.isBeingWritten(filled) || pages.size.findConflictingCall(filled, isShort) != nil,
 			isShort && (len(pages.preparedWrites) > 0 || pages.writeNumber != writeNumber || !pages.watchdogSlot.RecordPadding(attributes.Size)):
 			err = errNotCovered
 		}

@@ -47,7 +47,9 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 		time.Sleep(delay)
 		return errNotCovered
 	}
-	cache.waitForWrites(file)
+	if err := cache.waitForWrites(file); err != nil {
+		return err
+	}
 	start := getNow()
 	kernelSize, err := cache.refreshKernelSize(ctx, file)
 	switch {

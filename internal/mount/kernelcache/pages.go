@@ -105,7 +105,7 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 	if kind.IsAppending {
 		defer cache.addAppender(file, !kind.IsCreated && getLeaseExpiry(attributes) != 0)
 	}
-	var isFinished, isCovered, mustRevoke, mustLower bool
+	var isFinished, isCovered, mustRevoke, mustLower, differsFromImposed bool
 	pages := cache.updatePages(file, func(node *node) {
 		node.openCount++
 		isContended = attributes.Expiry == 0 || node.contendedUntil != 0 && getNow() < node.contendedUntil
@@ -114,10 +114,16 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 		}
 		pages := &node.pages
 		pages.openers.addOpener(kind.Opener)
+		if imposed := pages.size.imposed; imposed != nil && kind.Opener != 0 && imposed.call.thread == kind.Opener {
+			imposed.call.hasEnded.Store(true)
+		}
 		if pages.countUser(kind, 1); pages.userCount == 1 {
 			pages.expiry = 0
 		}
 		isCovered = cache.extendCover(file, pages, getLeaseExpiry(attributes), grant.invalidationCount)
+		if differsFromImposed = pages.size.differsFromImposed(attributes.Size); differsFromImposed {
+			pages.size.recordLateStore()
+		}
 		mustRevoke = pages.expiry == 0 || pages.userCount == 1 && pages.size.announced > attributes.Size
 		mustLower = pages.userCount == 1 && pages.size.mayExceed(attributes.Size) // The kernel may have ignored a decrease.
 		// Nearly every open finds the pages and the size current and unchanging, and needs only this step.
@@ -129,6 +135,9 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 		}
 		pages.size.isLastPageIdle = pages.userCount == 1 && !isFinished
 	})
+	if differsFromImposed {
+		defer cache.beginSizeChange(file)()
+	}
 	if pages == nil || isFinished {
 		return isContended
 	}

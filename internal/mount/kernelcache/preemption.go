@@ -50,8 +50,8 @@ func (pages *pageState) getPreemptionTimeout() time.Duration {
 	return ReplyMargin
 }
 
-// waitForPreemptedThreads returns when each of threads has slept or run, or after timeout. readRunTime is procfs.Thread.ReadRunTime.
-func waitForPreemptedThreads(threads []procfs.Thread, readRunTime func(procfs.Thread) (time.Duration, bool), timeout time.Duration) {
+// waitForPreemptedThreads reports whether each of threads has slept or run within timeout. readRunTime is procfs.Thread.ReadRunTime.
+func waitForPreemptedThreads(threads []procfs.Thread, readRunTime func(procfs.Thread) (time.Duration, bool), timeout time.Duration) bool {
 	deadline, startTimes := time.Now().Add(timeout), map[procfs.Thread]time.Duration{}
 	for _, thread := range threads {
 		if runTime, isRunnable := readRunTime(thread); isRunnable {
@@ -65,4 +65,5 @@ func waitForPreemptedThreads(threads []procfs.Thread, readRunTime func(procfs.Th
 			return !isRunnable || runTime-startTime >= minProgressTime
 		})
 	}
+	return len(startTimes) == 0
 }

@@ -71,9 +71,12 @@ type sizeState struct {
 	pendingLookupCount int
 	// areLookupsLeased states that the latest of them began without lacksLeaseForStores. They are then ignored with it.
 	areLookupsLeased bool
-	// misplacedAt is 0 unless misplacedThread may still raise the size, after an append at another offset than the kernel's, or a reply with the marker.
-	misplacedAt     instant
-	misplacedThread uint32
+	// misplacedAt is 0 unless misplacedCall may still raise the size, after an append at another offset than the kernel's, or a reply with the marker.
+	misplacedAt   instant
+	misplacedCall *LockedCall
+	// imposed is nil unless its call may be in progress. It moves to outdated when the file may get another size (lockedcall.go).
+	imposed  *imposedSize
+	outdated []*imposedSize
 	// imposedUntil is the time by which the kernel has applied the replies that would replace even a later marker.
 	imposedUntil instant
 	markTimer    *time.Timer
@@ -177,51 +180,66 @@ func (cache *Cache) GetMarker(file uint64) (marker uint64) {
 	return marker
 }
 
-// KeepKernelSize returns the size for the reply to thread's change of other attributes of file, whose result has resultSize.
+// keepKernelSize returns the size for the reply to call's change of other attributes of file, whose result has resultSize.
 // The kernel takes a size below its own for a truncation. It then waits for each READ, and zeroes the page beyond that
 // size, although the READ may have brought newer bytes. So the reply repeats the kernel's size, also if that is the marker.
-func (cache *Cache) KeepKernelSize(file uint64, thread uint32, resultSize uint64) (size uint64) {
+func (cache *Cache) keepKernelSize(file uint64, call *LockedCall, resultSize uint64) (size uint64) {
 	size = resultSize
-	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
-		switch state := &pages.size; {
-		case pages.userCount == 0:
-		case state.pendingLookupCount > 0: // The kernel may or may not have stored the size of this lookup.
-			return true
+	// The kernel may or may not have stored the size of such a lookup.
+	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool { return pages.userCount > 0 && pages.size.pendingLookupCount > 0 })
+	cache.updateNode(file, func(node *node) {
+		switch state := &node.pages.size; {
+		case node.pages.userCount == 0:
 		case state.announced < SizeMarker:
 			size = max(size, state.announced)
-			state.addReader(thread)
+			state.addReader(uint32(call.thread))
 		default:
-			size, state.misplacedAt, state.misplacedThread = state.announced, getNow(), thread
+			size, state.misplacedAt, state.misplacedCall = state.announced, getNow(), call
 		}
-		return false
 	})
 	return size
 }
 
-// PrepareImposedSize sets the size of attributes for the reply to thread's LINK or SETATTR, which the kernel stores even after
-// a later size. Only the marker then zeroes no bytes, so a file for which needsMarkerInReply is true is revoked first.
-func (cache *Cache) PrepareImposedSize(attributes *volume.Attributes, thread uint32) {
+// PrepareImposedSize sets the size of attributes for the reply to call's LINK or SETATTR, which the kernel stores even after
+// a later size. A file for which needsMarkerInReply is true is revoked first.
+func (cache *Cache) PrepareImposedSize(attributes *volume.Attributes, call *LockedCall) {
 	cache.serveWaitingReaders(attributes.ID) // Each marker delays their lookups by settleDuration.
 	for file, resultSize := attributes.ID, attributes.Size; ; {
-		attributes.Size = cache.KeepKernelSize(file, thread, resultSize)
+		invalidationCount := cache.invalidationCount.Load()
+		attributes.Size = cache.keepKernelSize(file, call, resultSize)
 		var needsMarker bool
 		cache.updateNode(file, func(node *node) { needsMarker = node.needsMarkerInReply() })
 		if needsMarker && attributes.Size < SizeMarker {
 			cache.revokeFile(file)
 		} else if delay := cache.GetChangeDelay(attributes); delay > 0 {
 			time.Sleep(delay)
-		} else {
+		} else if attributes.Size >= SizeMarker || cache.admitImposedSize(file, call, attributes.Size, invalidationCount) {
 			return
 		}
 	}
 }
 
-// needsMarkerInReply reports whether the pages of file are in use, and either can be written back or are likely to get another size.
-// An append would take the marker as its position, so with an appender the first reason does not count: a recall waits for the thread.
+// admitImposedSize records that call stores value, which was chosen at invalidationCount. It returns false if pages may have a later size.
+func (cache *Cache) admitImposedSize(file uint64, call *LockedCall, value, invalidationCount uint64) bool {
+	var isOutdated bool
+	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		if isOutdated = pages.userCount > 0 && (pages.recallCount > invalidationCount || value < pages.size.announced); !isOutdated {
+			pages.size.imposed = pages.size.newImposedSize(call, value)
+		}
+	})
+	return !isOutdated
+}
+
+// needsMarkerInReply reports whether the true size is likely to differ from the kernel's when it is stored, so that a READ would have to fail.
+// An append would take the marker as its position, so with an appender an uncertain size does not count.
 func (file *node) needsMarkerInReply() bool {
 	pages := &file.pages
-	isUsed := pages.userCount > 0 && (pages.filledAt != 0 || len(pages.fills) > 0)
-	return isUsed && (pages.storerCount > 0 && pages.restoration.appenderCount == 0 || getNow() < file.contendedUntil || pages.size.isUncertain())
+	return pages.hasHadFills() && (getNow() < file.contendedUntil || pages.size.isUncertain() && pages.restoration.appenderCount == 0)
+}
+
+func (pages *pageState) hasHadFills() bool {
+	return pages.userCount > 0 && (pages.filledAt != 0 || len(pages.fills) > 0)
 }
 
 // recordImposedSize records a reply whose size the kernel applies at an unknown time, with or without a

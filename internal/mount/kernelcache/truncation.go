@@ -77,25 +77,33 @@ func (cache *Cache) waitForInodeLock(file uint64) {
 	}
 }
 
-// startLockWait takes and releases the lock of file on another goroutine, and records that the earlier calls have ended. It then closes the result.
+// startLockWait runs takeInodeLock on another goroutine, and then closes the result.
 func (cache *Cache) startLockWait(file uint64) <-chan struct{} {
-	var count, resizeCount uint64
-	cache.updateNode(file, func(node *node) { count, resizeCount = node.pages.size.readable.count, node.pages.size.resizeCount })
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		// A failure can only delay a recall, or make a truncation fail.
-		_ = cache.backend.UseInode(file, func() bool { return cache.admitIgnoredLookup(file) }, func(waitForLock func() (uint64, error)) {
-			if kernelSize, err := waitForLock(); err == nil {
-				cache.updateNode(file, func(node *node) {
-					size := &node.pages.size
-					size.readable.removeOlderSizes(count, kernelSize)
-					size.isResizePending = size.isResizePending && size.resizeCount != resizeCount
-				})
-			}
-		})
+		cache.takeInodeLock(file) // A failure can only delay a recall, or make a truncation fail.
 	}()
 	return ended
+}
+
+// takeInodeLock takes and releases the lock of file, records that the earlier calls have ended, and returns the kernel's size after that.
+func (cache *Cache) takeInodeLock(file uint64) (kernelSize uint64, isTaken bool) {
+	var count, resizeCount uint64
+	cache.updateNode(file, func(node *node) { count, resizeCount = node.pages.size.readable.count, node.pages.size.resizeCount })
+	_ = cache.backend.UseInode(file, func() bool { return cache.admitIgnoredLookup(file) }, func(waitForLock func() (uint64, error)) {
+		var err error
+		kernelSize, err = waitForLock()
+		isTaken = err == nil
+	})
+	if isTaken {
+		cache.updateNode(file, func(node *node) {
+			size := &node.pages.size
+			size.readable.removeOlderSizes(count, kernelSize)
+			size.isResizePending = size.isResizePending && size.resizeCount != resizeCount
+		})
+	}
+	return kernelSize, isTaken
 }
 
 // CheckCapabilityProbe reports whether a probe of file precedes a truncation to size, and whether the holder of the inode's lock
@@ -224,23 +232,28 @@ func (cache *Cache) FinishTruncation(file uint64) {
 	})
 }
 
-// MarkAfterTruncation revokes a contended file that this mount has just truncated. The reply must then have marker as
+// MarkAfterTruncation revokes a contended file that call has just truncated to size. The reply must then have marker as
 // its size, so that the kernel finds it unchanged. It would otherwise wait for each READ, and ignore all sizes
 // meanwhile, so that after a recall no READ could replace the marker.
-func (cache *Cache) MarkAfterTruncation(file uint64) (marker uint64, isMarked bool) {
+func (cache *Cache) MarkAfterTruncation(file uint64, call *LockedCall, size uint64) (marker uint64, isMarked bool) {
+	var imposed *imposedSize
 	cache.updateNode(file, func(node *node) {
+		imposed = node.pages.size.newImposedSize(call, size)
 		node.pages.size.ownChangeCount, node.pages.size.ownEnd, node.pages.size.isResized = cache.invalidationCount.Add(1), 0, true
 	})
-	return cache.markIfContended(file)
+	return cache.markIfContended(file, imposed)
 }
 
-func (cache *Cache) markIfContended(file uint64) (marker uint64, isMarked bool) {
+// markIfContended records imposed, which may be nil, unless the marker replaces it.
+func (cache *Cache) markIfContended(file uint64, imposed *imposedSize) (marker uint64, isMarked bool) {
 	lacksWriteLease := cache.lacksLeaseForStores(file)
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		isInUse := len(pages.fills) > 0 || pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)
 		isMarked = pages.userCount > 0 && (pages.expiry == 0 || lacksWriteLease || isInUse && getNow() < node.contendedUntil)
-		pages.size.isResizePending = !isMarked
+		if pages.size.isResizePending = !isMarked; !isMarked {
+			pages.size.imposed = imposed
+		}
 		pages.size.resizeCount++
 	})
 	if !isMarked {
@@ -254,10 +267,13 @@ func (cache *Cache) markIfContended(file uint64) (marker uint64, isMarked bool) 
 	select {
 	case <-revoked:
 	case <-time.After(truncationRevokeTimeout):
-		return 0, false
+		isMarked = false
 	}
 	cache.updateNode(file, func(node *node) {
-		marker, isMarked = node.pages.size.marker, node.pages.userCount > 0 && node.pages.size.marker >= SizeMarker
+		marker = node.pages.size.marker
+		if isMarked = isMarked && node.pages.userCount > 0 && marker >= SizeMarker; !isMarked {
+			node.pages.size.imposed = imposed
+		}
 	})
 	return marker, isMarked
 }

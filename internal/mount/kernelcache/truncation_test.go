@@ -53,7 +53,7 @@ func TestExtensionOfAContendedFileLeavesTheMarker(t *testing.T) {
 	file.cache.updateNode(file.id, func(node *node) {
 		node.contendedUntil, node.pages.size.decreasedAt = getNow().addDuration(contentionDuration), getNow()
 	})
-	if file.cache.BeginExtension(file.id, 0).FinishExtension(200); file.raisedSize != SizeMarker {
+	if file.cache.BeginExtension(file.id, new(LockedCall)).FinishExtension(200); file.raisedSize != SizeMarker {
 		t.Errorf("the kernel's size was raised to %d, expected the marker", file.raisedSize)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 )
 
 // A thread in splice(2) takes a page and then reads the size, so a page that is padded with zeros must be out of
@@ -20,6 +22,8 @@ type Write struct {
 	isPrepared, isWrittenThrough bool
 	// IsRaiseDelayed states that another part or a commit may precede the end of the call, at which the kernel raises its size. It is set before Finish.
 	IsRaiseDelayed bool
+	// Call is set by Finish if the bytes went to another offset than the kernel's.
+	Call *LockedCall
 	// hasLock states that the kernel holds the inode's lock until it has applied the result.
 	hasLock bool
 
@@ -42,7 +46,7 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 		size := &node.pages.size
 		node.pages.writeCount++
 		node.pages.beginLockedRequest()
-		size.misplacedAt = 0 // The inode's lock has ordered this write after that one.
+		size.endMisplacedCall() // The inode's lock has ordered this write after that one.
 		write.IsAtMarker, write.MayBeAtEnd = size.markedAt != 0 && isMarker(kernelOffset), size.mayHaveBeen(kernelOffset)
 	})
 	if write.hasLock = isAppend || write.IsAtMarker; isAppend || write.MayBeAtEnd {
@@ -51,11 +55,11 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 	return write
 }
 
-// BeginExtension precedes thread's fallocate(2). FinishExtension must follow. The padding of the last page is
+// BeginExtension precedes call's fallocate(2). FinishExtension must follow. The padding of the last page is
 // right for an extension with zeros, so that page is kept.
-func (cache *Cache) BeginExtension(file uint64, thread uint32) *Write {
-	write := cache.BeginWrite(file, thread, 0, 0, false)
-	write.maxEnd, write.hasLock = 0, true
+func (cache *Cache) BeginExtension(file uint64, call *LockedCall) *Write {
+	write := cache.BeginWrite(file, uint32(call.thread), 0, 0, false)
+	write.maxEnd, write.hasLock, write.Call = 0, true, call
 	cache.updateNode(file, func(node *node) { node.pages.fillsHeldUntil = 0 })
 	return write
 }
@@ -173,10 +177,16 @@ func (write *Write) Finish(offset uint64, length int) {
 // FinishExtension records that the kernel raises its size to size after the reply, which is 0 after a failure. Recent kernels
 // then wait for each READ in the new range and ignore all sizes meanwhile, as they do after a truncation.
 func (write *Write) FinishExtension(size uint64) {
+	var imposed *imposedSize
+	write.cache.updateNode(write.file, func(node *node) {
+		if size > node.pages.size.lowerBound {
+			imposed = node.pages.size.newImposedSize(write.Call, size)
+		}
+	})
 	if write.recordEnd(size, size > 0, false); size > 0 {
 		recordTime := func(node *node) { node.pages.size.truncatedAt = getNow() }
 		write.cache.updateNode(write.file, recordTime)
-		write.cache.markIfContended(write.file)
+		write.cache.markIfContended(write.file, imposed)
 		write.cache.updateNode(write.file, recordTime)
 	}
 }
@@ -202,28 +212,30 @@ func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) (mu
 		}
 		if isMisplaced {
 			pages.addFormerSize(kernelEnd) // The next part of the call starts there.
-			pages.size.misplacedAt, pages.size.misplacedThread = getNow(), write.thread
+			write.Call = &LockedCall{thread: procfs.Thread(write.thread)}
+			pages.size.misplacedAt, pages.size.misplacedCall = getNow(), write.Call
 			cache.scheduleRestoration(file, pages)
 		}
 	})
 	return mustRaise, loweringCount
 }
 
-// waitForWrites returns when no write of this mount is about to raise the kernel's size of file, or after a timeout.
-func (cache *Cache) waitForWrites(file uint64) {
+// waitForWrites returns when no write of this mount is about to raise the kernel's size of file, or after a timeout. Each error is errNotCovered.
+func (cache *Cache) waitForWrites(file uint64) error {
 	var misplacedAt instant
-	var thread uint32
+	var call *LockedCall
 	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
-		misplacedAt, thread = pages.size.misplacedAt, pages.size.misplacedThread
-		return len(pages.preparedWrites) > 0 || misplacedAt != 0 && getNow() < misplacedAt.addDuration(settleDuration)
+		misplacedAt, call = pages.size.misplacedAt, pages.size.misplacedCall
+		return len(pages.preparedWrites) > 0 || misplacedAt != 0 && (getNow() < misplacedAt.addDuration(settleDuration) || !call.isReplied.Load())
 	})
 	if misplacedAt == 0 {
-		return
+		return nil
 	}
-	waitForThread(thread, misplacedAt)
+	err := cache.waitForStoredSize(file, call)
 	cache.updateNode(file, func(node *node) {
-		if node.pages.size.misplacedAt == misplacedAt {
-			node.pages.size.misplacedAt = 0
+		if size := &node.pages.size; err == nil && size.misplacedCall == call {
+			size.misplacedAt = 0
 		}
 	})
+	return err
 }

@@ -1,9 +1,12 @@
 package procfs
 
 import (
+	"errors"
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // ListSiblings returns the threads of the process of thread, or nil if it cannot read them.
@@ -32,4 +35,15 @@ func (thread Thread) ReadRunTime() (runTime time.Duration, isRunnable bool) {
 	field, _, _ := strings.Cut(statistics, " ")
 	nanoseconds, _ := strconv.ParseInt(field, 10, 64)
 	return time.Duration(nanoseconds), nanoseconds > 0
+}
+
+// IsInterruptible reports whether the thread is in an interruptible sleep, stopped or a zombie.
+func (status Status) IsInterruptible() bool {
+	return strings.IndexAny(status.getField("State"), "STtZ") == 0
+}
+
+// HasExited reports whether no thread has the ID thread. Unlike a failed read, it is false for a thread that /proc hides.
+func (thread Thread) HasExited() bool {
+	_, err := unix.Getpriority(unix.PRIO_PROCESS, int(thread))
+	return errors.Is(err, unix.ESRCH)
 }

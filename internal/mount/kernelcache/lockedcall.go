@@ -1,0 +1,216 @@
+package kernelcache
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
+)
+
+// After the reply to a SETATTR, LINK, FALLOCATE or WRITE, the calling thread stores a size whenever it runs, whatever the kernel has
+// learned since. A size that is too small zeroes the pages beyond it and crops their write-back, and one that is too large exposes
+// the padding. So those pages are filled only once that call is known to have ended. A timeout only ever fails the READ.
+
+var errLockedCallBlocked = fmt.Errorf("a call that stores an outdated file size may be waiting for this page: %w", syscall.EINTR)
+
+// LockedCall is a system call that holds the lock of its file until it has applied the reply to one request.
+type LockedCall struct {
+	thread procfs.Thread
+	// request is the unique ID of that request.
+	request             uint64
+	isReplied, hasEnded atomic.Bool
+	// mayHaveBacklog is the result of Backend.WatchBacklog at the request.
+	mayHaveBacklog func() bool
+	// lockWait starts the wait for the lock in waitForStoredSize.
+	lockWait sync.Once
+}
+
+// BeginLockedCall precedes thread's SETATTR, LINK or FALLOCATE of file, whose unique ID is request. RecordReply must follow.
+func (cache *Cache) BeginLockedCall(file uint64, thread uint32, request uint64) *LockedCall {
+	cache.EndLockedCalls(file, request, false)
+	cache.updateNode(file, func(node *node) { node.pages.size.endMisplacedCall() })
+	return &LockedCall{thread: procfs.Thread(thread), request: request, mayHaveBacklog: cache.backend.WatchBacklog()}
+}
+
+// RecordReply records that the reply is written, which has woken the thread.
+func (call *LockedCall) RecordReply() { call.isReplied.Store(true) }
+
+// EndLockedCalls records that the kernel has sent the request with the unique ID request under the lock of file.
+// An asynchronous request that the kernel has held back gets its ID without the lock.
+func (cache *Cache) EndLockedCalls(file, request uint64, mayBeAsynchronous bool) {
+	isEarlier := func(call *LockedCall) bool {
+		return call.request < request && (!mayBeAsynchronous || !call.mayHaveBacklog())
+	}
+	cache.updateNode(file, func(node *node) {
+		size := &node.pages.size
+		if size.imposed != nil && isEarlier(size.imposed.call) {
+			size.recordLateStore()
+			size.imposed = nil
+		}
+		for _, imposed := range size.outdated {
+			if isEarlier(imposed.call) {
+				imposed.call.hasEnded.Store(true)
+			}
+		}
+	})
+}
+
+func (size *sizeState) endMisplacedCall() {
+	if size.misplacedAt != 0 {
+		size.misplacedAt = 0
+		size.misplacedCall.hasEnded.Store(true)
+	}
+}
+
+// checkEnd reports whether the call is known to have ended. After the reply, none of its waits is interruptible.
+func (call *LockedCall) checkEnd() bool {
+	if !call.hasEnded.Load() && call.isReplied.Load() && (call.thread.ReadStatus().IsInterruptible() || call.thread.HasExited()) {
+		call.hasEnded.Store(true)
+	}
+	return call.hasEnded.Load()
+}
+
+// waitForProgress reports whether the thread of the call, which must be answered, has slept or run within timeout. It is false if that is unknown.
+func (call *LockedCall) waitForProgress(timeout time.Duration) bool {
+	return call.thread.ReadStatus() != "" && waitForPreemptedThreads([]procfs.Thread{call.thread}, procfs.Thread.ReadRunTime, timeout)
+}
+
+// isStalled reports whether the thread of the call is known to wait for the reply or for a processor.
+func (call *LockedCall) isStalled() bool {
+	return !call.isReplied.Load() || call.thread.ReadStatus().IsRunnable() && !call.waitForProgress(settleDuration)
+}
+
+// waitForStoredSize returns nil once call has raised the kernel's size of file, which it does before it next sleeps.
+func (cache *Cache) waitForStoredSize(file uint64, call *LockedCall) error {
+	if !call.isReplied.Load() {
+		return errNotCovered
+	} else if call.checkEnd() || call.waitForProgress(ReplyMargin) {
+		return nil
+	} else if call.thread.ReadStatus() != "" {
+		return errNotCovered
+	}
+	call.lockWait.Do(func() { go cache.waitForEnd(file, call) })
+	if cache.waitWhile(file, ReplyMargin, func(*pageState) bool { return !call.hasEnded.Load() }); !call.hasEnded.Load() {
+		return fmt.Errorf("%w: %w", errNotCovered, errLockedCallBlocked)
+	}
+	return nil
+}
+
+// waitForEnd takes the lock of file after call, and returns the kernel's size. isKnown is false if that has failed
+// until the call was otherwise known to have ended.
+func (cache *Cache) waitForEnd(file uint64, call *LockedCall) (kernelSize uint64, isKnown bool) {
+	for ; !call.hasEnded.Load() && !cache.isDisabled.Load(); time.Sleep(ReplyMargin) {
+		if kernelSize, isKnown = cache.takeInodeLock(file); isKnown {
+			call.hasEnded.Store(true)
+			break
+		}
+	}
+	return kernelSize, isKnown
+}
+
+// imposedSize is a size below the marker that call stores. It may then zero the pages from zeroedFrom on.
+type imposedSize struct {
+	call             *LockedCall
+	size, zeroedFrom uint64
+}
+
+// newImposedSize describes the size in the reply to call. In an extension, recent kernels zero the pages from their previous size on.
+func (size *sizeState) newImposedSize(call *LockedCall, value uint64) *imposedSize {
+	return &imposedSize{call, value, min(value, size.lowerBound)}
+}
+
+// recordLateStore records that the kernel may have stored size.imposed after any later size.
+func (size *sizeState) recordLateStore() {
+	if size.lowerBound = min(size.lowerBound, size.imposed.size); size.imposed.size > size.announced {
+		size.recordExcess(size.imposed.size, 0)
+	}
+}
+
+// differsFromImposed reports whether a call may still store another size than value.
+func (size *sizeState) differsFromImposed(value uint64) bool {
+	return size.imposed != nil && size.imposed.size != value
+}
+
+// beginSizeChange precedes a notification that replaces the imposed size of file. finish must follow it.
+func (cache *Cache) beginSizeChange(file uint64) (finish func()) {
+	var imposed *imposedSize
+	if cache.updateNode(file, func(node *node) { imposed = node.pages.size.imposed }); imposed != nil && imposed.call.checkEnd() {
+		cache.updateNode(file, func(node *node) {
+			if size := &node.pages.size; size.imposed == imposed {
+				size.recordLateStore()
+				size.imposed = nil
+			}
+		})
+	}
+	return func() { cache.updateNode(file, func(node *node) { cache.outdateImposedSize(file, node) }) }
+}
+
+// outdateImposedSize records that the imposed size of file, if any, may be wrong when it is stored. It requires the stripe's lock.
+func (cache *Cache) outdateImposedSize(file uint64, node *node) {
+	size := &node.pages.size
+	if imposed := size.imposed; imposed != nil && node.pages.userCount > 0 {
+		size.recordLateStore()
+		size.imposed, size.outdated = nil, append(size.outdated, imposed)
+		node.openCount++ // The state must outlive a concurrent close.
+		go cache.replaceOutdatedSize(file, imposed)
+	}
+}
+
+// replaceOutdatedSize waits for the end of the call of imposed, and revokes file unless the kernel then has another size.
+func (cache *Cache) replaceOutdatedSize(file uint64, imposed *imposedSize) {
+	results := make(chan bool, 1)
+	go func() {
+		kernelSize, isKnown := cache.waitForEnd(file, imposed.call)
+		results <- isKnown && kernelSize != imposed.size
+	}()
+	var isReplaced bool
+	// The next holder of the lock can be waiting for a READ that waits for this function.
+	for hasEnded := false; !hasEnded && !cache.isDisabled.Load(); hasEnded = imposed.call.checkEnd() {
+		select {
+		case isReplaced = <-results:
+		case <-time.After(settleDuration):
+		}
+	}
+	if !isReplaced {
+		cache.revokeFile(file)
+	}
+	cache.updateNode(file, func(node *node) {
+		size := &node.pages.size
+		size.outdated, size.lowerBound = slices.DeleteFunc(size.outdated, func(other *imposedSize) bool { return other == imposed }), min(size.lowerBound, imposed.size)
+		node.openCount--
+	})
+}
+
+// findConflictingCall returns a call whose outdated size could zero some of filled or expose its padding, or nil.
+func (size *sizeState) findConflictingCall(filled byteRange, isShort bool) *LockedCall {
+	for _, imposed := range size.outdated {
+		if isShort || filled.end > imposed.zeroedFrom {
+			return imposed.call
+		}
+	}
+	return nil
+}
+
+// waitForConflictingCalls returns nil if no call can damage filled, which was read at fileSize. Otherwise the READ must be repeated or fail.
+func (cache *Cache) waitForConflictingCalls(file, fileSize uint64, filled byteRange, isShort bool, beforeWait func()) error {
+	var call *LockedCall
+	cache.updateNode(file, func(node *node) {
+		if node.pages.size.differsFromImposed(fileSize) {
+			cache.outdateImposedSize(file, node)
+		}
+		call = node.pages.size.findConflictingCall(filled, isShort)
+	})
+	if call == nil {
+		return nil
+	}
+	beforeWait()
+	cache.waitWhile(file, ReplyMargin, func(pages *pageState) bool { return pages.size.findConflictingCall(filled, isShort) == call })
+	if call.isStalled() || call.checkEnd() {
+		return errNotCovered
+	}
+	return errLockedCallBlocked
+}

@@ -1,0 +1,88 @@
+package kernelcache
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+)
+
+// stalledFile is a leasedFile whose lock an unknown thread holds until unlocked is closed.
+type stalledFile struct {
+	*leasedFile
+	unlocked   chan struct{}
+	kernelSize atomic.Uint64
+}
+
+func (*stalledFile) WatchBacklog() func() bool { return func() bool { return false } }
+
+func (file *stalledFile) RaiseSize(_, size uint64) error {
+	file.kernelSize.Store(max(size, file.kernelSize.Load()))
+	return nil
+}
+
+func (file *stalledFile) LookUpFile(uint64, func(uint64)) (uint64, error) {
+	file.kernelSize.Store(min(file.size.Load(), file.kernelSize.Load()))
+	return file.kernelSize.Load(), nil
+}
+
+func (file *stalledFile) UseInode(_ uint64, _ func() bool, use func(func() (uint64, error))) error {
+	use(func() (uint64, error) {
+		<-file.unlocked
+		return file.kernelSize.Load(), nil
+	})
+	return nil
+}
+
+func TestPageIsNotFilledWhileACallMayStoreAnOutdatedSize(t *testing.T) {
+	const oldSize, newSize = 100, 200
+	for name, reply := range map[string]func(*stalledFile, *LockedCall) (size uint64){
+		"chmod": func(file *stalledFile, call *LockedCall) uint64 {
+			file.cache.PrepareImposedSize(new(file.buildAttributes()), call)
+			return oldSize
+		},
+		"truncation": func(file *stalledFile, call *LockedCall) uint64 {
+			file.cache.MarkAfterTruncation(file.id, call, oldSize-1)
+			return oldSize - 1
+		},
+		"extension": func(file *stalledFile, call *LockedCall) uint64 {
+			file.cache.BeginExtension(file.id, call).FinishExtension(oldSize + 1)
+			return oldSize + 1
+		},
+		"append at the marker": func(file *stalledFile, _ *LockedCall) uint64 {
+			write := file.cache.BeginWrite(file.id, 0, SizeMarker, 1, true)
+			write.Finish(oldSize, 1)
+			write.Call.RecordReply()
+			return SizeMarker + 1
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			file := &stalledFile{leasedFile: openLeasedFile(oldSize), unlocked: make(chan struct{})}
+			file.cache.kernel, file.cache.backend = file, file
+			call := file.cache.BeginLockedCall(file.id, 0, 1)
+			repliedSize := reply(file, call)
+			call.RecordReply()
+			file.cache.InvalidateFragments([]uint64{file.id})
+			file.size.Store(newSize)
+			read := func(context.Context, []byte, uint64) (int, volume.Attributes, error) {
+				return newSize, file.buildAttributes(), nil
+			}
+			if _, err := file.cache.FillPages(t.Context(), file.id, 0, read, func() {}, make([]byte, 4096), 0); !errors.Is(err, syscall.EINTR) {
+				t.Errorf("the READ during the call returned %v, expected EINTR", err)
+			}
+			file.kernelSize.Store(repliedSize)
+			close(file.unlocked)
+			file.cache.waitWhile(file.id, time.Minute, func(pages *pageState) bool {
+				return len(pages.size.outdated) > 0 || pages.size.misplacedAt != 0 && !pages.size.misplacedCall.hasEnded.Load()
+			})
+			if file.fillFirstPage(t, func() {}); file.kernelSize.Load() != newSize {
+				t.Errorf("the kernel has size %d after the next READ, expected %d", file.kernelSize.Load(), newSize)
+			}
+		})
+	}
+}
