@@ -2,6 +2,7 @@ package kernelcache
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
@@ -11,7 +12,7 @@ import (
 type truncatedFile struct {
 	*leasedFile
 	truncation sync.Once
-	raisedSize uint64
+	raisedSize atomic.Uint64
 }
 
 func (*truncatedFile) InvalidateAttributes(uint64) error { return nil }
@@ -26,7 +27,7 @@ func (file *truncatedFile) InvalidatePages(uint64, int64, int64) error {
 }
 
 func (file *truncatedFile) RaiseSize(_, size uint64) error {
-	file.raisedSize = size
+	file.raisedSize.Store(size)
 	return nil
 }
 
@@ -39,8 +40,8 @@ func TestOlderAttributesDoNotUndoATruncation(t *testing.T) {
 		attributes.DataVersion++ // The pages are outdated.
 		return attributes, nil
 	}, SizeFromKernel, Requester{})
-	if err != nil || file.size.Load() != 10 || file.raisedSize > 10 {
-		t.Errorf("the file has size %d, the kernel's was raised to %d and the error is %v, expected 10, no raise and nil", file.size.Load(), file.raisedSize, err)
+	if err != nil || file.size.Load() != 10 || file.raisedSize.Load() > 10 {
+		t.Errorf("the file has size %d, the kernel's was raised to %d and the error is %v, expected 10, no raise and nil", file.size.Load(), file.raisedSize.Load(), err)
 	}
 }
 
@@ -53,7 +54,7 @@ func TestExtensionOfAContendedFileLeavesTheMarker(t *testing.T) {
 	file.cache.updateNode(file.id, func(node *node) {
 		node.contendedUntil, node.pages.size.decreasedAt = getNow().addDuration(contentionDuration), getNow()
 	})
-	if file.cache.BeginExtension(file.id, new(LockedCall)).FinishExtension(200); file.raisedSize != SizeMarker {
-		t.Errorf("the kernel's size was raised to %d, expected the marker", file.raisedSize)
+	if file.cache.BeginExtension(file.id, new(LockedCall)).FinishExtension(200); file.raisedSize.Load() != SizeMarker {
+		t.Errorf("the kernel's size was raised to %d, expected the marker", file.raisedSize.Load())
 	}
 }
