@@ -212,7 +212,7 @@ func (file *File) Truncate(size int64) error {
 		if err := file.handle.CheckLockOwner(0); err != nil {
 			return err
 		}
-		return file.client.setSize(ctx, file.id, size, true)
+		return file.client.setSize(file.handle.BindTruncation(ctx), file.id, size, true)
 	})
 }
 

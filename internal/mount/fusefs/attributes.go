@@ -149,7 +149,11 @@ func (fs *fileSystem) applyChange(request request, change *pb.SetAttributes) (vo
 	if caller.HasUnknownGroups && (!request.hasRootSquash || request.Uid != 0) && change.GetMode()&syscall.S_ISGID != 0 {
 		caller.Groups = fs.cache.ListKernelGroups(request.NodeId)
 	}
-	return fs.backend.SetAttributes(fs.requireDatabaseLocks(uninterruptible, fs.cache.ListDentries(request.NodeId), request.holdsLock), caller, request.id, change)
+	ctx := fs.requireDatabaseLocks(uninterruptible, fs.cache.ListDentries(request.NodeId), request.holdsLock)
+	if input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request); change.Size != nil && change.IsOpen {
+		ctx = fs.getHandle(input.Fh).BindTruncation(ctx)
+	}
+	return fs.backend.SetAttributes(ctx, caller, request.id, change)
 }
 
 func convertChange(input *fuse.SetAttrIn) *pb.SetAttributes {

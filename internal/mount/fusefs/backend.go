@@ -47,6 +47,7 @@ type Handle interface {
 	ApplyPatches(ctx context.Context, listPatches func() []filebuffer.Patch) error
 	ReportLostStores(cause error)
 	RecordRefusedStores()
+	BindTruncation(ctx context.Context) context.Context
 	Extend(ctx context.Context, size uint64) error
 	Seek(ctx context.Context, offset uint64, whence int) (uint64, error)
 	Sync(ctx context.Context) error

@@ -22,7 +22,7 @@ func (daemon *Daemon) WaitForCloses(name string, _ *bool) error {
 // It runs alone: a child process of another test would share its descriptors until exec, so that Close would cause no RELEASE.
 func TestWaitForClosesCoversAWithheldRelease(t *testing.T) {
 	// The kernel has at most 256 asynchronous requests in flight.
-	for name, otherCount := range map[string]int{"read-ahead of the handle": 0, "backlog of other files": 256} {
+	for name, otherCount := range map[string]int{"read-ahead of the handle": 0, "backlog of other files": 300} {
 		t.Run(name, func(t *testing.T) {
 			mount := startMount(t)
 			var files []*os.File

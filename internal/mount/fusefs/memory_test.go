@@ -330,6 +330,8 @@ func (*memoryFile) Release(context.Context) error       { return nil }
 
 func (*memoryFile) RecordRefusedStores() {}
 
+func (*memoryFile) BindTruncation(ctx context.Context) context.Context { return ctx }
+
 func (*memoryFile) CheckLockOwner(uint64) error { return nil }
 
 // SetLock behaves as if another mount held the lock.

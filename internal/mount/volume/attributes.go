@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -82,7 +83,15 @@ func (volume *Volume) readAttributes(ctx context.Context, id uint64, query sessi
 	err = volume.viewInode(ctx, id, query, func(current session.View, buffer *filebuffer.Buffer) {
 		view, attributes = current, buildAttributes(current, buffer)
 	})
-	return view, attributes, err
+	return view, volume.addAllocation(attributes), err
+}
+
+// addAllocation counts the ranges of Handle.Extend while the file is open. rsync truncates its excess allocation only if st_blocks shows it.
+func (volume *Volume) addAllocation(attributes Attributes) Attributes {
+	if attributes.AllocatedBytes < attributes.Size {
+		attributes.AllocatedBytes = max(attributes.AllocatedBytes, min(attributes.Size, volume.states.findState(attributes.ID).allocatedEnd.Load()))
+	}
+	return attributes
 }
 
 // GetAttributes returns the attributes of id.
@@ -97,7 +106,7 @@ func (volume *Volume) GetCachedAttributes(id uint64) (attributes Attributes, isC
 	if !isCached || view.Inode.Writer != nil {
 		return Attributes{}, false
 	}
-	return buildAttributes(view, &emptyBuffer), true
+	return volume.addAllocation(buildAttributes(view, &emptyBuffer)), true
 }
 
 // InspectAttributes returns the committed attributes of id. It takes no lease, and makes no writer commit.
@@ -165,7 +174,7 @@ func (volume *Volume) mutateUnbuffered(ctx context.Context, file uint64, mutatio
 	writer, lockLossCount := volume.getFileWriter(state), state.getLockLossCount()
 	err := writer.lockUnlessInterrupted(ctx, func() error {
 		writer.operation.Lock()
-		err := writer.commitOrDiscard(commitAndKeep)
+		err := cmp.Or(writer.commitOrDiscard(commitAndKeep), getTruncationFailure(ctx))
 		if err != nil {
 			writer.operation.Unlock()
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 func TestSyncReportsWritesThatWereLostAfterARefusedClose(t *testing.T) {
@@ -53,4 +54,18 @@ func TestDiscardedBytesAreInvalidated(t *testing.T) {
 		t.Error("the file was not invalidated, expected that before the failure is returned")
 	}
 	requireErrno(t, handle.reportFailure(), syscall.ENOSPC)
+}
+
+func TestTruncationFailsThroughAHandleWithDiscardedWrites(t *testing.T) {
+	cluster, near, _ := startTwoSites(t)
+	handle := near.createFile(fragment.RootID, "file", nil)
+	near.overwriteInBuffer(cluster, handle, []byte("saved"), []byte("other"))
+	writer := handle.state.fileWriter.Load()
+	writer.operation.Lock()
+	writer.discardBuffer(syscall.EIO)
+	writer.operation.Unlock()
+	_, err := near.SetAttributes(handle.BindTruncation(t.Context()), nil, handle.GetFile(), &pb.SetAttributes{Size: new(uint64)})
+	requireErrno(t, err, syscall.EIO)
+	near.requireContent(handle.GetFile(), []byte("saved"))
+	requireErrno(t, handle.reportFailure(), syscall.EIO)
 }

@@ -122,12 +122,27 @@ func (handle *Handle) getFailure() error {
 	return cmp.Or(handle.getStoreFailure(), handle.getLockFailure())
 }
 
+type truncatingHandleKey struct{}
+
+// BindTruncation returns a context for a truncation through the handle. Like a write, it fails once the handle has lost writes or a lock.
+func (handle *Handle) BindTruncation(ctx context.Context) context.Context {
+	return context.WithValue(ctx, truncatingHandleKey{}, handle)
+}
+
+func getTruncationFailure(ctx context.Context) error {
+	if handle, isBound := ctx.Value(truncatingHandleKey{}).(*Handle); isBound {
+		return handle.getFailure()
+	}
+	return nil
+}
+
 // Extend makes the file at least size bytes long, atomically. It reserves no space.
 func (handle *Handle) Extend(ctx context.Context, size uint64) error {
 	if err := checkFileRange(0, size); err != nil {
 		return err
 	}
 	return handle.changeFile(ctx, nil, func(writer *fileWriter, base *pb.Inode) error {
+		handle.state.allocatedEnd.Store(max(size, handle.state.allocatedEnd.Load()))
 		if size > writer.buffer.GetSize(base) {
 			writer.buffer.Extend(size, clock.GetWallTime().UnixNano())
 		}
@@ -175,6 +190,7 @@ func (handle *Handle) Flush(_ context.Context, owner uint64) error {
 	err := handle.saveWrites()
 	// A failed unlock is repeated in the background, and says nothing about the writes.
 	_ = handle.volume.releaseLocks(handle.state, func(held lockOwner, _ *Handle) bool { return held == lockOwner{id: owner} })
+	handle.state.forgetLostOwner(owner)
 	return cmp.Or(err, handle.getLockFailure())
 }
 

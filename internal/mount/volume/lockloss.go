@@ -145,6 +145,15 @@ func (volume *Volume) reportLockLoss(file *inodeState, condition lockCondition) 
 	}
 }
 
+// forgetLostOwner follows a close, after which the fcntl(2) owner expects no lock. The kernel reuses its ID for another process.
+func (file *inodeState) forgetLostOwner(owner uint64) {
+	if table := file.locks.Load(); table != nil {
+		table.confirmed.mutex.Lock()
+		defer table.confirmed.mutex.Unlock()
+		delete(table.confirmed.lostOwners, owner)
+	}
+}
+
 // getLockCondition returns the condition for a change of the file's bytes.
 func (file *inodeState) getLockCondition() (condition lockCondition) {
 	if table := file.locks.Load(); table != nil {

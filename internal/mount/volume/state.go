@@ -29,6 +29,9 @@ type inodeState struct {
 	// hasRefusedStores states that no Sync has told the outcome of the stores for which a close was refused.
 	hasRefusedStores atomic.Bool
 
+	// allocatedEnd is the highest size that Handle.Extend has been given.
+	allocatedEnd atomic.Uint64
+
 	// handleCount counts all handles that have been created, and so numbers them from 1.
 	handleCount atomic.Uint64
 	// storeLoss is the loss of stores into a mapping that fails the most handles, or nil.
