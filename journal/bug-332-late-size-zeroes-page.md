@@ -29,8 +29,9 @@ A LOOKUP lowers an uncertain size with the mount's own lookups. No run showed ze
 
 One of the first 16 runs had a `link` fail with `ENOENT`, as in 408. By the code, a lookup of the size could store the count of an unlink in progress if an outdated reply preceded it, so the extra link now begins with the request.
 
-**What remains.** A reply that precedes a file's first READ relies on that wait, which ends after 250 ms. Since [340](bug-340-append-after-own-chmod.md), so does one for an uncontended file that is open with `O_APPEND`.
+**What remains.** [345](bug-345-stalled-call-stores-old-size.md) has replaced that wait by an ordering, and with it the marker for uncontended files. It needs the inode's lock, which a GETATTR, LOOKUP or CREATE lacks.
+If such a reply changes the size, `truncate_pagecache` follows a few instructions later, and nothing reports its end. Only preemption in the kernel or a READ in progress separates the two. The test machine has `preempt=none`, so no script shows it.
 
 **Cost.** `link`, `chmod`, `chown` and `utimes` drop the pages of such a file. The median of `link` and `unlink` at the owner's site rose from 10 to 60 ms, in one run.
 
-**Tests.** `TestImposedSizeIsTheMarkerIfALateReplyCouldZeroAPage` and `TestLookupOfTheSizeDoesNotAnticipateAnUnlinkAfterAnOutdatedReply`.
+**Tests.** `TestImposedSizeIsTheMarkerIfTheKernelIsLikelyToHaveAnotherSize` and `TestLookupOfTheSizeDoesNotAnticipateAnUnlinkAfterAnOutdatedReply`.

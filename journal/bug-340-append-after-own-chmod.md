@@ -4,10 +4,7 @@
 
 **Cause.** The second fix of 332 replied with the marker for each such file, and the size is restored asynchronously.
 
-**Fix.** If the file is open with `O_APPEND`, uncontended and of certain size, the reply has the true size.
+**Fix.** The reply has the true size if the file is uncontended, and either of certain size or open with `O_APPEND`. The first version relied on a wait of 250 ms for that, and missed a file that its mount had shortened.
+[345](bug-345-stalled-call-stores-old-size.md) has the ordering that replaces it, and its cost. The other cases of the marker are those of 310.
 
-**Cost.** For such a file, 332 relies on the recall's wait for the thread, which ends after 250 ms. A wait for the inode's lock, as after a truncation, would be stricter, and was not tried.
-
-**Open.** After the mount's own truncation the size counts as uncertain, so the reply still has the marker: `--truncate` fails for `fchmod` and `futimens`. By the code, `RWF_APPEND` and an `O_APPEND` from `fcntl` still get the marker too.
-
-**Tests.** The case "file with appends" of `TestImposedSizeIsTheMarkerIfALateReplyCouldZeroAPage`. `append_after_own_chmod_gets_marker.py` passes 6 of 6 cases.
+**Tests.** The case "file with appends" of `TestImposedSizeIsTheMarkerIfTheKernelIsLikelyToHaveAnotherSize`. `append_after_own_chmod_gets_marker.py` passes 6 of 6 cases, also with `--truncate`.

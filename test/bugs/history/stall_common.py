@@ -29,7 +29,7 @@ def start_realtime_process(priority, function):
 
 @contextlib.contextmanager
 def stall_call(call, is_reply_due):
-    """Run call in a process that gets no CPU for STALL_SECONDS from when is_reply_due() is true. The body runs during that time."""
+    """Run call in a process that gets no CPU for STALL_SECONDS from when is_reply_due() is true. Yield whether that has stalled the call."""
     is_due, is_stalled = multiprocessing.Event(), multiprocessing.Event()
 
     def occupy_cpu():
@@ -41,8 +41,7 @@ def stall_call(call, is_reply_due):
     busy_process, caller = start_realtime_process(2, occupy_cpu), start_realtime_process(1, call)
     while caller.is_alive() and not is_reply_due():
         time.sleep(0.001)
-    is_due.set(), is_stalled.wait(), time.sleep(RTT_MS / 1000)
-    assert caller.is_alive(), "the call returned before the stall"
-    yield
+    is_due.set(), is_stalled.wait(30), time.sleep(RTT_MS / 1000)
+    yield caller.is_alive()
     busy_process.join(), caller.join()
     assert caller.exitcode == 0, f"the stalled process has exit code {caller.exitcode}"

@@ -18,7 +18,8 @@ def check_promise(simulation, is_control):
     def append_record():
         os.pwritev(appender, [record], 0, os.RWF_APPEND)
 
-    with contextlib.nullcontext(append_record()) if is_control else stall_call(append_record, lambda: time.monotonic() > reply_time):
+    with contextlib.nullcontext(append_record()) if is_control else stall_call(append_record, lambda: time.monotonic() > reply_time) as is_stalled:
+        assert is_control or is_stalled, "the call returned before the stall"
         reader.read_range("sendfile", len(record), PAGE_SIZE)
     length = len(reader.read_range("sendfile", len(record), PAGE_SIZE))
     reader.close_file(), os.close(appender)

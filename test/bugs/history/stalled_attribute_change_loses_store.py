@@ -29,7 +29,8 @@ def check_change(simulation, change, is_control):
         "link": (lambda: os.link(path, f"{path}-link"), lambda: owner_path.stat().st_nlink == 2),
         "ftruncate": (lambda: os.ftruncate(file.descriptor, SIZE), lambda: owner_path.stat().st_size == SIZE),
     }[change]
-    with contextlib.nullcontext(call()) if is_control else stall_call(call, is_reply_due):
+    with contextlib.nullcontext(call()) if is_control else stall_call(call, is_reply_due) as is_stalled:
+        assert is_control or is_stalled, "the call returned before the stall"
         with owner_path.open("ab") as appender:
             appender.write(b"b" * SIZE)
         is_stored = store_last_byte(file)

@@ -1,0 +1,44 @@
+# 345: a stalled call stored an outdated size
+
+**Found by** the fixer of [332](bug-332-late-size-zeroes-page.md), as its remainder. A `SCHED_FIFO` process took the caller's core for 2.5 s just before the reply (Linux 7.3.0-fc-v892, `preempt=none`).
+
+| Stalled call | Result after another mount's append |
+|---|---|
+| `link` | The mapping showed zeros for the appended bytes. |
+| `ftruncate` | A store was lost, although `msync` and `fsync` succeeded. |
+| An append | `sendfile` returned 4,094 zeros past the end. |
+
+**Cause.** `fuse_do_setattr` and `create_new_entry` store the size of their reply whatever has happened since, and a write raises it. A lower size zeroes the page beyond it and crops write-backs. The mount assumed that each had done so after 20 ms to 2 s.
+
+**Fix.** These calls hold the inode's lock until they have applied the reply. Once the file may have another size, no page that the call could damage is filled until its end is proved. The file is then revoked again, unless the kernel has another size.
+
+| Proof | Why the others do not suffice |
+|---|---|
+| The mount takes the lock | It needs no `/proc`, and works for a thread that never sleeps. |
+| A later request under that lock | That request can keep the lock while it waits for a lease. |
+| The thread sleeps interruptibly, opens the file or has exited | The next holder of the lock can wait for the READ before it sends a request. |
+
+A size at or above the marker damages no page, so it only has to be stored before the mount lowers the size. Any sleep of the thread shows that, or 100 µs of its processor time. Without `/proc`, the lock does.
+
+A READ waits while the thread has no processor. Otherwise it fails after 250 ms, since the call may be waiting for its page. No timeout lets it succeed.
+
+**Cost.** After such a stall, a page fault can get `SIGBUS`: 1 of the script's 3 did. A recall after a change of attributes reads `/proc` once, and may take the lock. In return, `chmod` and `link` of an uncontended file drop no pages, which ends [340](bug-340-append-after-own-chmod.md).
+
+**Rejected.** Delaying the recall until the call has ended: the lease ends after 3 s in any case. A wrong guess was that the commit of `O_SYNC` exposes the padding without a stall; one attempt did not show it.
+
+**Tests.** `TestPageIsNotFilledWhileACallMayStoreAnOutdatedSize`, `stalled_attribute_change_loses_store.py` and `stalled_append_exposes_padding.py`.
+
+## The other constants of sizes and pages
+
+This is from the code, except for the script.
+
+| Constant | When it is exceeded |
+|---|---|
+| `fillTimeout`, `truncatingLookupTimeout`, `mismatchTimeout`, `cleanDropTimeout`, `leaseTimeout`, `maxAcquisitionCount` | A READ is repeated, or a call fails. |
+| `resizeTimeout`, `truncationRevokeTimeout`, and `lookupTimeout` in a recall | The same, since this fix. |
+| `barrierLookupTimeout`, `maxReadableSizeCount` | More sizes count as possible, which fails writes or widens 320. |
+| `maxFillDelay`, `minPageLifetime`, `maxFillGap`, `contentionDuration` | Memory or time. |
+| `ReplyMargin` and `settleDuration` before the marker | A stalled `SEEK_END` or `stat` returns the marker: `stalled_seek_returns_marker.py`, open as 313. The thread reads the size after the last reply, and the marker must precede the end of the lease. |
+| `preemptionTimeout`, `minProgressTime`, `fillOrderTimeout`, the four openers | Zeros past the end for a thread that holds the padded page (313). |
+| `lookupTimeout` in `PrepareWrite` | Old pages or padding during a write whose drop is blocked (313). |
+| `ReplyMargin` in a timeout, and after a CREATE | A stalled thread starts a name's timeout late, or stores an old size. Neither was provoked. |
