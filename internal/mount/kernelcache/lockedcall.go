@@ -86,11 +86,12 @@ func (call *LockedCall) isStalled() bool {
 
 // waitForStoredSize returns nil once call has raised the kernel's size of file, which it does before it next sleeps.
 func (cache *Cache) waitForStoredSize(file uint64, call *LockedCall) error {
-	if !call.isReplied.Load() {
+	switch {
+	case !call.isReplied.Load():
 		return errNotCovered
-	} else if call.checkEnd() || call.waitForProgress(ReplyMargin) {
+	case call.checkEnd() || call.waitForProgress(ReplyMargin):
 		return nil
-	} else if call.thread.ReadStatus() != "" {
+	case call.thread.ReadStatus() != "":
 		return errNotCovered
 	}
 	call.lockWait.Do(func() { go cache.waitForEnd(file, call) })
