@@ -107,6 +107,9 @@ func TestDestroyedSiteIsRecoveredFromSealedCopies(t *testing.T) {
 	})
 	requireRepair(t, cluster, "vancouver-1", repairOutput{})
 	cluster.RequireCleanAudit("vancouver-1")
+	if checkOutput(cluster, "(removed)", "where", "-r", tokyo("backups/monday")) == nil {
+		t.Error("where lists bytes of a tree with a copy at the removed site")
+	}
 	if info, err := os.Stat(tokyo("shows/london")); err != nil || info.Mode().Perm() != 0o750 {
 		t.Errorf("the rebuilt directory has %v and error %v, expected mode 0750", info, err)
 	}
@@ -240,5 +243,34 @@ func TestTwoLostSitesAreRemovedTogether(t *testing.T) {
 	harness.RequireNoError(t, checkRecoveryFiles(cluster, "london-1", "tokyo/kept/small"))
 	if config, err = clusterfile.Load(status.AdminClusterPath); err != nil || !slices.Equal(config.GetSiteNumbers(), []uint32{1, 4}) {
 		t.Errorf("the cluster file has %+v and error %v, expected the sites 1 and 4", config, err)
+	}
+}
+
+func TestRepairListsNoIncompleteTreeWhileACacheNodeIsDown(t *testing.T) {
+	cluster := startRecoveryCluster(t, 3)
+	treePath := cluster.GetPath("tokyo-1", "shot")
+	harness.RequireNoError(t, os.Mkdir(treePath, 0o755))
+	// A given node caches none of 48 extents with a probability below 1e-8.
+	var paths []string
+	for index := range 48 {
+		paths = append(paths, fmt.Sprint("shot/frames/", index))
+	}
+	writeRecoveryFiles(t, cluster, "london-1", paths...)
+	cluster.RunCommand("seal", treePath)
+	cluster.RunCommand("prefetch", treePath, "--wait")
+	cluster.RunSimCommand("node", "pause", "tokyo-2")
+	cluster.RunSimCommand("site", "destroy", "london")
+	harness.WaitUntil(t, "tokyo has leaders, and london is removed", func() error { return removeSite(t, cluster, "london") })
+
+	_, err := harness.Program.RunCommand(t.Context(), "fsck", treePath, "--repair", "--json")
+	if err == nil || !strings.Contains(err.Error(), `"tokyo-2"`) || strings.Contains(err.Error(), "incomplete") {
+		t.Fatalf("the repair gave %v, expected an error that names tokyo-2 and no incomplete tree", err)
+	}
+	cluster.RunSimCommand("node", "resume", "tokyo-2")
+	waitForSiteStatus(t, cluster, "tokyo", "the site is healthy", isHealthy)
+	requireRepair(t, cluster, "tokyo-1", repairOutput{})
+	harness.RequireNoError(t, checkRecoveryFiles(cluster, "vancouver-1", paths...))
+	if checkOutput(cluster, "london", "where", "-r", treePath) == nil {
+		t.Error("where lists bytes of the recovered tree at the removed site")
 	}
 }

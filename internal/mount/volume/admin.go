@@ -38,9 +38,9 @@ func (distribution Distribution) addFragment(grant *pb.Grant) {
 	addStoredBytes(distribution.BytesBySite, grant)
 }
 
-func (distribution Distribution) addSealedNode(node *pb.Grant, seal *pb.Seal) {
+func (volume *Volume) addSealedNode(distribution Distribution, node *pb.Grant, seal *pb.Seal) {
 	distribution.FragmentsBySite[node.OwnerSite]++
-	addSealedBytes(distribution.BytesBySite, node, seal)
+	volume.addSealedBytes(distribution.BytesBySite, node, seal)
 }
 
 func addStoredBytes(bytesBySite map[uint32]uint64, grant *pb.Grant) {
@@ -72,7 +72,7 @@ func (volume *Volume) Locate(ctx context.Context, id uint64) (Location, error) {
 		if err != nil {
 			return Location{}, err
 		}
-		addSealedBytes(location.BytesBySite, &pb.Grant{Inode: view.Inode, OwnerSite: grant.OwnerSite}, grant.Inode.Seal)
+		volume.addSealedBytes(location.BytesBySite, &pb.Grant{Inode: view.Inode, OwnerSite: grant.OwnerSite}, grant.Inode.Seal)
 	}
 	if grant.IsPinned {
 		return location, nil
@@ -100,7 +100,7 @@ func (volume *Volume) LocateTree(ctx context.Context, subtree Subtree) (Distribu
 	walk.visitSealed = func(_ context.Context, node *pb.Grant, seal *pb.Seal) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		distribution.addSealedNode(node, seal)
+		volume.addSealedNode(distribution, node, seal)
 		walk.markDone(1, node.Inode.Size)
 		return nil
 	}

@@ -51,12 +51,21 @@ func (walk *walk) processSealed(ctx context.Context, root *pb.Grant, ids ...uint
 }
 
 // addSealedBytes is addStoredBytes for a node of a sealed tree, whose complete copies count too.
-func addSealedBytes(bytesBySite map[uint32]uint64, grant *pb.Grant, seal *pb.Seal) {
+// Only lost bytes count for a removed site.
+func (volume *Volume) addSealedBytes(bytesBySite map[uint32]uint64, grant *pb.Grant, seal *pb.Seal) {
 	own := map[uint32]uint64{}
 	addStoredBytes(own, grant)
 	var sum uint64
+	// skippedSites are covered by the complete copies.
+	skippedSites, removedSites := seal.GetCompleteSites(), volume.config.Connection.GetConfig().GetRemovedSiteMask()
+	if skippedSites&^removedSites != 0 {
+		skippedSites |= removedSites
+	}
 	for site, byteCount := range own {
-		if sum += byteCount; seal.GetCompleteSites()&(1<<site) == 0 {
+		if seal.GetSalvagedSites()&(1<<site) != 0 {
+			site = grant.OwnerSite
+		}
+		if sum += byteCount; skippedSites&(1<<site) == 0 {
 			bytesBySite[site] += byteCount
 		}
 	}

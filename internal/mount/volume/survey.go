@@ -119,7 +119,7 @@ func (volume *Volume) CountTree(ctx context.Context, root uint64, rootPath strin
 		if seal != nil {
 			count.Seals[seal] = struct{}{}
 		}
-		count.addSealedNode(node, seal)
+		volume.addSealedNode(count.Distribution, node, seal)
 		count.UsesLocalCopy = count.UsesLocalCopy || node.IsPinned
 		return nil
 	}

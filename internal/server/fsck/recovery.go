@@ -32,6 +32,8 @@ type Recovery struct {
 	// sealedCopies has the lost sealed roots that a remaining site has a copy of.
 	sealedCopies []uint64
 	isReported   map[reportLine]bool
+	// absentNodes is set by Repair.
+	absentNodes *absentNodeSet
 }
 
 // NewRecovery returns a Recovery from the removed sites that client knows.
@@ -53,7 +55,8 @@ func runConcurrently(count int, function func(index int) error) error {
 
 // Repair runs a whole Recovery, unless no site was removed. output is Recovery.Output.
 func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials, output io.Writer) (*RepairReport, error) {
-	for _, site := range client.GetStatus(ctx).Sites {
+	sites := client.GetStatus(ctx).Sites
+	for _, site := range sites {
 		if !site.IsReachable {
 			return nil, fmt.Errorf("a repair needs site %q; if that is lost for good, run \"roamfs site remove %[1]s\" first: %s", site.Name, site.Error)
 		}
@@ -65,6 +68,11 @@ func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials, ou
 	if recovery.removedSites == 0 {
 		return recovery.GetReport(), nil
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	recovery.absentNodes = &absentNodeSet{client: client, names: map[string]bool{}}
+	recovery.absentNodes.addAbsentNodes(sites)
+	go recovery.absentNodes.pollNodes(ctx)
 	err := recovery.DetachSites(ctx)
 	if err == nil {
 		err = recovery.RepairNames(ctx, owner)

@@ -163,8 +163,14 @@ func (recovery *Recovery) RepairNames(ctx context.Context, owner *pb.Credentials
 	return fmt.Errorf("names are still damaged, moving or changing after %d rounds: repeat the repair", maxRepairRoundCount)
 }
 
-// reportIncomplete lists each hard link of files.
+// reportIncomplete lists each hard link of files, unless an absent node may have their bytes.
 func (recovery *Recovery) reportIncomplete(ctx context.Context, files []uint64) error {
+	if len(files) == 0 {
+		return nil
+	}
+	if err := recovery.absentNodes.checkEmpty(ctx); err != nil {
+		return err
+	}
 	current, err := recovery.readFragments(ctx, files)
 	if err != nil {
 		return err
