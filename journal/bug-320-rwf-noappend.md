@@ -12,6 +12,14 @@ as on kernels that lack the flag. Writing it at its offset would overwrite bytes
 No reply stores the bytes rightly for both. Let two mounts have the exact size, and write at it at once. The second to arrive must go to the new end if it is an append, and stay at its offset otherwise, and `fuse_write_in` is the same.
 So one of three must hold: ordinary appends fail, at most one mount has the exact size, which gives the others' appends the marker as their position (bug 310), or the flag is lost.
 
+The kernel offers no other sign, and no repetition:
+
+| Idea | Why it fails, by the source |
+|---|---|
+| `FOPEN_PARALLEL_DIRECT_WRITES`, under which an append takes the inode's lock exclusively | So does each write past the cached size (`fuse_dio_wr_exclusive_lock`). |
+| Set the marker and reply with `ERESTARTSYS` | `fuse_dev_do_write` rejects errors from 512 on. `ESTALE` repeats only calls with a path. |
+| Set the marker and reply with a count of 0 | Go's and Rust's libraries report that as an error. |
+
 **Attempt, not kept.** Such a write failed with `EINTR`, and descriptors of untraceable openers got the marker at each recall, so that only concurrent writes were ambiguous. The script passed. But two mounts in PID namespaces, 40 ms apart,
 each appended 60 lines at about 5 a second, and 15 of those 120 ordinary appends failed, against 0 without it (Linux 7.3.0). The shell and stdio do not repeat them, so a shared log would lose lines in plain use.
 

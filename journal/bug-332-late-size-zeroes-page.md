@@ -11,7 +11,7 @@ Two other replies did it too: a LOOKUP with new permissions, which the kernel mu
 
 **What failed.** A first test passed without the fix, because the mount lets the kernel ignore a new mode until the timeout of the old one has ended.
 
-**What remains.** If the mount's own lookup fails, as after an unmount or while the root is unreachable, a GETATTR lowers the size instead. That follows from the code, and was not seen.
+If the mount's own lookup fails, as after an unmount, a GETATTR lowered the size instead. That follows from the code, and was not seen. Once the file has had a page for stores, that reply is now ignored or fails (`TestFailedLookupLetsNoReplyLowerTheSizeOfAFileWithStores`).
 
 **Cost.** The next permission check or `stat` sends a GETATTR.
 

@@ -8,4 +8,4 @@
 
 **Cost.** Such a call can wait up to 500 ms for a page fault.
 
-**Tests.** `TestImposedMarkerFollowsAWaitingFill`. The longest load of `repeated_chmod_starves_page_fault.py` took 0.07 s, and 0.54 s with `--utime`, in one run each.
+**Tests.** `TestImposedMarkerFollowsAWaitingFill`, which fails without that wait. The longest load of `repeated_chmod_starves_page_fault.py` took 0.07 s, and 0.54 s with `--utime`, in one run each.

@@ -22,7 +22,9 @@ func (mount *testMount) runDuringDelayedReply(delay ReplyDelay, call, change fun
 	var caller sync.WaitGroup
 	caller.Go(call)
 	mount.callDaemon("WaitUntilDelayed", false)
-	change()
+	if change(); delay.IsHeld {
+		mount.callDaemon("ReleaseReply", false)
+	}
 	caller.Wait()
 }
 
@@ -216,7 +218,7 @@ func TestCreateOpensFileThatAnotherMountCreated(t *testing.T) {
 		if expected != nil {
 			flags |= os.O_EXCL
 		}
-		mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, Duration: shortDelay}, func() {
+		mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, IsHeld: true}, func() {
 			file, err := os.OpenFile(mount.getPath(name), flags, 0o666)
 			if _ = file.Close(); !errors.Is(err, expected) {
 				t.Errorf("open of %q returned %v, expected %v", name, err, expected)

@@ -60,8 +60,8 @@ type Daemon struct {
 	fs            *fileSystem
 	requestCounts [fusedev.OpcodeCount]atomic.Int64
 	// nextDelay applies to one reply, between computing and writing it.
-	nextDelay atomic.Pointer[ReplyDelay]
-	isDelayed chan struct{}
+	nextDelay             atomic.Pointer[ReplyDelay]
+	isDelayed, isReleased chan struct{}
 	// nextReadHandler replaces the handler of one READ.
 	nextReadHandler atomic.Pointer[fusedev.Handler]
 }
@@ -83,6 +83,8 @@ type ReplyDelay struct {
 	Duration time.Duration
 	// IsBeforeHandler delays the request instead.
 	IsBeforeHandler bool
+	// IsHeld makes Duration begin at ReleaseReply.
+	IsHeld bool
 	// SkipCount is the number of such requests that pass first.
 	SkipCount int
 }
@@ -106,7 +108,7 @@ func runDaemon(mountPoint string) error {
 		return err
 	}
 	mount := &Mount{HasCachedReads: os.Getenv(directReadsVariable) == "", device: device, logger: slog.Default()}
-	daemon := &Daemon{Device: mount.device, isDelayed: make(chan struct{}, 1)}
+	daemon := &Daemon{Device: mount.device, isDelayed: make(chan struct{}, 1), isReleased: make(chan struct{}, 1)}
 	mount.cache = kernelcache.New(daemon, slog.Default())
 	if err := mount.startWatchdog(mountPoint); err != nil {
 		return err
@@ -124,6 +126,7 @@ func runDaemon(mountPoint string) error {
 	go func() {
 		defer stop()
 		rpc.ServeConn(os.Stdin)
+		close(daemon.isReleased)
 		// A read-ahead may still need a lookup of the daemon's own, and would retry for a minute if nothing served that.
 		for deadline := time.Now().Add(drainTimeout); daemon.activeReadCount.Load() > 0 && time.Now().Before(deadline); {
 			time.Sleep(time.Millisecond)
@@ -154,7 +157,9 @@ func (daemon *Daemon) applyDelay(opcode uint32, isBeforeHandler bool) {
 			daemon.nextDelay.Store(delay)
 			return
 		}
-		daemon.isDelayed <- struct{}{}
+		if daemon.isDelayed <- struct{}{}; delay.IsHeld {
+			<-daemon.isReleased
+		}
 		time.Sleep(delay.Duration)
 	}
 }
@@ -191,6 +196,11 @@ func (daemon *Daemon) DelayReply(delay ReplyDelay, _ *bool) error {
 
 func (daemon *Daemon) WaitUntilDelayed(bool, *bool) error {
 	<-daemon.isDelayed
+	return nil
+}
+
+func (daemon *Daemon) ReleaseReply(bool, *bool) error {
+	daemon.isReleased <- struct{}{}
 	return nil
 }
 

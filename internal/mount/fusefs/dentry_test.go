@@ -122,7 +122,7 @@ func TestRenameIsNotTakenForOneOfHardLinks(t *testing.T) {
 			}
 			mount.takeCounts()
 			var err error
-			delay := ReplyDelay{Opcode: fusedev.OpLookup, Duration: 100 * time.Millisecond, IsBeforeHandler: true, SkipCount: test.lookupCount}
+			delay := ReplyDelay{Opcode: fusedev.OpLookup, Duration: 100 * time.Millisecond, IsHeld: true, IsBeforeHandler: true, SkipCount: test.lookupCount}
 			mount.runDuringDelayedReply(delay, func() { err = unix.Renameat2(unix.AT_FDCWD, source, unix.AT_FDCWD, target, flags) }, func() {
 				mount.callDaemon("RenameName", [2]string{"source", "target"})
 			})
@@ -161,13 +161,13 @@ func TestRenameOfAnUnknownThreadIsNotTakenForOneOfHardLinks(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can create a PID namespace")
 	}
-	mount := startMount(t, otherNamespaceSetting) // The test is not parallel, since the remote rename must fall within the delay.
+	mount := startMount(t, otherNamespaceSetting)
 	source := mount.addFile("source", "job")
 	mount.getSize("other")
-	mount.addFile("other", "") // Names get no timeout after a recall.
+	mount.writeRemotely("other", "") // Names get no timeout after a recall, and a revalidation needs no lock.
 	mount.getSize("other")
 	var err error
-	delay := ReplyDelay{Opcode: fusedev.OpLookup, Duration: 100 * time.Millisecond, IsBeforeHandler: true, SkipCount: 1}
+	delay := ReplyDelay{Opcode: fusedev.OpLookup, Duration: 100 * time.Millisecond, IsHeld: true, IsBeforeHandler: true, SkipCount: 1}
 	mount.runDuringDelayedReply(delay, func() { err = unix.Rename(source, mount.getPath("target")) }, func() {
 		mount.getSize("other")
 		mount.callDaemon("RenameName", [2]string{"source", "target"})

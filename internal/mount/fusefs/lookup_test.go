@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"runtime"
 	"testing"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -32,7 +31,7 @@ func TestGetattrOfADirectoryIsNeverTakenForStat(t *testing.T) {
 	t.Parallel()
 	mount, header := startMount(t), new(fuse.InHeader)
 	threads := make(chan int, 1)
-	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, Duration: time.Second}, func() {
+	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, IsHeld: true}, func() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		threads <- unix.Gettid()

@@ -79,8 +79,9 @@ func TestDirectReadOfACachedHandleIntoAMappingIsNotLost(t *testing.T) {
 	mount.readDuringDrop("pread", unix.Pread, mount, mount.openFile("input", os.O_RDONLY|unix.O_DIRECT), content, true)
 }
 
+// It runs alone: a child process of another test would write the dirty page back.
 func TestReadsSucceedBesideMappingsThatCannotBeTheirDestination(t *testing.T) {
-	runWithEachCaller(t, func(t *testing.T, mount *testMount) {
+	scheduleWithEachCaller(t, func(*testing.T) {}, func(t *testing.T, mount *testMount) {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		mount.addFile("input", "content")
@@ -95,10 +96,8 @@ func TestReadsSucceedBesideMappingsThatCannotBeTheirDestination(t *testing.T) {
 		}
 		mapping, err := unix.Mmap(int(mapped.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 		checkError(t, err)
-		_, err = readMapping(mapping)
-		checkError(t, err)
-		readAll(input) // Nothing was written back. Any child process of another test would write a dirty page back.
 		mapping[0] = 'S'
+		readAll(input) // Nothing was written back.
 		checkError(t, errors.Join(unix.Msync(mapping, unix.MS_SYNC), unix.Munmap(mapping)))
 		readAll(mount.openFile("input", os.O_RDONLY)) // The write-back precedes the descriptor.
 		if strings.HasSuffix(t.Name(), "visible") {

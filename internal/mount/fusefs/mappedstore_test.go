@@ -168,13 +168,13 @@ func TestRecallAtTheEndOfATruncationFailsNoPageFault(t *testing.T) {
 	file := mount.openFile("file", os.O_RDWR)
 	mapping := mount.mapForStores(file, length)
 	mapping[0] = 'S'
-	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpSetattr, Duration: 200 * time.Millisecond}, func() {
+	start, delay := time.Now(), 200*time.Millisecond
+	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpSetattr, Duration: delay}, func() {
 		checkError(t, file.Truncate(int64(length-1)))
 	}, func() {
-		start := time.Now()
 		mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Data: []byte("W"), Offset: 1, Size: length - 1})
 		size, err := getKernelSize(int(file.Fd()), "")
-		if duration := time.Since(start); duration < 100*time.Millisecond || size != kernelcache.SizeMarker || err != nil {
+		if duration := time.Since(start); duration < delay || size != kernelcache.SizeMarker || err != nil {
 			t.Errorf("the recall ended after %v with the size %d (error %v), expected the marker after the truncation", duration, size, err)
 		}
 		data, err := readMapping(mapping[:length-1])

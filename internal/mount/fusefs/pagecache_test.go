@@ -318,6 +318,14 @@ func TestAppendFlagOfAWriteThatArrivesAfterRemoteAppends(t *testing.T) {
 	}
 }
 
+// blockRuntimeSignals keeps preemption and the children of other tests from restarting a page fault of the calling thread.
+func blockRuntimeSignals(t *testing.T) (restoreSignals func()) {
+	var blocked, previous unix.Sigset_t
+	blocked.Val[0] = 1<<(unix.SIGURG-1) | 1<<(unix.SIGCHLD-1)
+	checkError(t, unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &previous))
+	return func() { checkError(t, unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil)) }
+}
+
 func TestPagesAreRefusedInACut(t *testing.T) {
 	t.Parallel()
 	const size = 4 << 20
@@ -338,7 +346,11 @@ func TestPagesAreRefusedInACut(t *testing.T) {
 	})
 	time.Sleep(memoryLeaseDuration)
 	mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Data: []byte("bbb"), Offset: size - 3, Size: size, IsExpired: true})
-	if data, err := readMapping(lastBytes); !errors.Is(err, errPageFault) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	restoreSignals := blockRuntimeSignals(t) // A thread that keeps repeating a refused fault is refused just after the heal too (bug 314).
+	data, err = readMapping(lastBytes)
+	if restoreSignals(); !errors.Is(err, errPageFault) {
 		t.Errorf("the mapping holds %q, expected SIGBUS", data)
 	}
 	reader.Wait()

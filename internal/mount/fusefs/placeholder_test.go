@@ -52,7 +52,7 @@ func TestStalledRenameOfAnUnknownThreadHasItsEffect(t *testing.T) {
 				mount.expectSize("target", 2)
 			}
 			var err error
-			delay := ReplyDelay{Opcode: fusedev.OpLookup, Duration: 2 * kernelcache.ReplyMargin, IsBeforeHandler: true, SkipCount: 1}
+			delay := ReplyDelay{Opcode: fusedev.OpLookup, Duration: 2 * kernelcache.ReplyMargin, IsHeld: true, IsBeforeHandler: true, SkipCount: 1}
 			mount.runDuringDelayedReply(delay, func() {
 				err = unix.Renameat2(unix.AT_FDCWD, source, unix.AT_FDCWD, mount.getPath("target"), test.flags)
 			}, func() {

@@ -27,7 +27,7 @@ func TestAsynchronousWriteAtAReplacedSizeOverwritesNothing(t *testing.T) {
 			mount.callDaemon("RaiseKernelSize", name)
 			mount.takeCounts()
 			var err error
-			mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpWrite, Duration: time.Second, IsBeforeHandler: true}, func() {
+			mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpWrite, Duration: time.Second, IsHeld: true, IsBeforeHandler: true}, func() {
 				_, err = write(int(file.Fd()), []byte("c"), 1)
 			}, func() { mount.writeRemotely(name, "abb") })
 			if count := mount.takeCounts().Requests[fusedev.OpWrite]; err == nil && count > 1 {

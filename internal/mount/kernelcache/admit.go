@@ -159,6 +159,9 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 			return hasUsers && use == SizeFromKernel && size.isTruncatedSince(receivedAt)
 		})
 	}
+	if mayLower && cache.MayHaveStores(file) { // If the lookups fail, this reply must not lower the size instead: it could zero a later page.
+		receivedAt = 0
+	}
 	switch {
 	case use == SizeFromKernel:
 		if mustWithhold {

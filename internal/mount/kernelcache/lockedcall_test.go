@@ -86,3 +86,24 @@ func TestPageIsNotFilledWhileACallMayStoreAnOutdatedSize(t *testing.T) {
 		})
 	}
 }
+
+// unmountedFile is a leasedFile that the mount cannot look up.
+type unmountedFile struct{ *leasedFile }
+
+func (unmountedFile) RetainWriteLease(uint64) bool { return true }
+
+func (unmountedFile) LookUpFile(uint64, func(uint64)) (uint64, error) { return 0, syscall.ENOENT }
+
+func TestFailedLookupLetsNoReplyLowerTheSizeOfAFileWithStores(t *testing.T) {
+	for storerCount, expected := range []error{nil, syscall.EIO} {
+		file := unmountedFile{openLeasedFile(100)}
+		file.cache.SetBackend(file)
+		file.fillFirstPage(t, func() {})
+		file.cache.updateNode(file.id, func(node *node) { node.pages.storerCount, node.pages.size.excessSize = storerCount, SizeMarker })
+		grant := file.cache.BeginGrant()
+		err := grant.admitAttributes(t.Context(), new(file.buildAttributes()), SizeFromKernel, Requester{}, getNow().addDuration(2*ReplyMargin))
+		if !errors.Is(err, expected) {
+			t.Errorf("SEEK_END with storerCount %d returned %v, expected %v", storerCount, err, expected)
+		}
+	}
+}
