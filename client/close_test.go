@@ -195,3 +195,20 @@ func TestCreateDuringCloseLeavesNoWriteLease(t *testing.T) {
 		}
 	}
 }
+
+func TestCloseReportsItsDeadline(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Options{SiteCount: 2, ShardCount: 2}), t.Context()
+	near := dialSite(t, cluster, 1)
+	far, err := client.Dial(getConfig(cluster, 2), client.Options{})
+	requireSuccess(t, err)
+	requireSuccess(t, near.WriteFile(ctx, "/file", nil, 0o644))
+	requireSuccess(t, near.Hold(ctx, "/", near.GetSite(), nil))
+	_, err = openFile(t, far, "/file", os.O_WRONLY).Write([]byte("unsaved"))
+	requireSuccess(t, err)
+	cluster.SetSiteDown(2, true)
+	defer cluster.SetSiteDown(2, false)
+	expired, cancel := context.WithTimeout(ctx, 0)
+	defer cancel()
+	requireError(t, far.Close(expired), context.DeadlineExceeded)
+}

@@ -84,6 +84,9 @@ func (fs *fileSystem) writeFile(request request, continuation *volume.Continuati
 		return err
 	}
 	defer finishPart()
+	if input.Flags&syscall.O_DSYNC != 0 {
+		ctx = volume.WithSynchronousChange(ctx)
+	}
 	write := fs.cache.BeginWrite(request.id, request.Pid, input.Offset, len(data), input.Flags&syscall.O_APPEND != 0)
 	write.IsRaiseDelayed = volume.MayContinueWrite(ctx) || input.Flags&syscall.O_DSYNC != 0
 	offset, err := fs.storeWrite(volume.WithWriteHook(ctx, write), request, input, data, write)
@@ -99,7 +102,7 @@ func (fs *fileSystem) writeFile(request request, continuation *volume.Continuati
 		request.SetDeadline(time.Time{}, write.Call.RecordReply)
 	}
 	if err == nil && input.Flags&syscall.O_DSYNC != 0 { // It comes from the descriptor or RWF_DSYNC. No FSYNC follows a direct write.
-		err = handle.Sync(uninterruptible)
+		err = handle.Sync(ctx)
 	}
 	return err
 }
@@ -120,14 +123,18 @@ func (fs *fileSystem) allocateRange(request request) error {
 
 func (fs *fileSystem) extendFile(request request, file *openFile, size uint64) error {
 	extension := fs.cache.BeginExtension(request.id, fs.beginLockedCall(request, request.id))
-	if err := file.handle.Extend(volume.WithWriteHook(uninterruptible, extension), size); err != nil {
+	ctx := uninterruptible
+	if file.isSynchronous {
+		ctx = volume.WithSynchronousChange(ctx)
+	}
+	if err := file.handle.Extend(volume.WithWriteHook(ctx, extension), size); err != nil {
 		extension.FinishExtension(0)
 		return err
 	}
 	if file.isSynchronous {
-		if err := file.handle.Sync(uninterruptible); err != nil {
+		if err := file.handle.Sync(ctx); err != nil {
 			extension.FinishExtension(0)
-			fs.cache.InvalidateFragments([]uint64{request.id}) // The file has grown, and a failure leaves the kernel's size.
+			fs.cache.InvalidateFragments([]uint64{request.id}) // The file may have grown, and a failure leaves the kernel's size.
 			return err
 		}
 	}

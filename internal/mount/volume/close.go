@@ -19,7 +19,7 @@ func (volume *Volume) Close(ctx context.Context) error {
 	if !volume.isClosing.Swap(true) {
 		close(volume.closing)
 	}
-	defer context.AfterFunc(ctx, volume.stopBackground)()
+	defer context.AfterFunc(ctx, func() { volume.stopBackground(context.Cause(ctx)) })()
 	err := volume.releaseAll(releaseWriter)
 	if volume.cleanupSlots.Acquire(volume.background, math.MaxInt64) == nil {
 		volume.cleanupSlots.Release(math.MaxInt64)
@@ -40,7 +40,7 @@ func (volume *Volume) Close(ctx context.Context) error {
 	for _, loss := range volume.unreportedLosses.Range {
 		err = cmp.Or(err, loss.(error))
 	}
-	volume.stopBackground()
+	volume.stopBackground(nil)
 	volume.prefetcher.Close()
 	volume.session.Close()
 	return err
@@ -98,6 +98,7 @@ func (handle *Handle) reportFailure() error {
 	err := handle.getFailure()
 	if err != nil {
 		handle.hasReportedFailure.Store(true)
+		handle.recordOwnLossReport()
 		handle.volume.unreportedLosses.Delete(handle)
 	}
 	return err

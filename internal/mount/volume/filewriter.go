@@ -56,6 +56,8 @@ type fileWriter struct {
 	unconfirmed *commitAttempt
 	// unsavedHandles have written since the last commit.
 	unsavedHandles map[*Handle]struct{}
+	// changeCount is the number of changes in the buffer.
+	changeCount int
 	// lastMappableHandle is the file's handleCount when the buffer last received stores of a memory mapping, or 0 if it has none.
 	lastMappableHandle uint64
 	// lastChange is when the previous change returned. runLength counts the latest changes that were less than maxStreamGap apart.
@@ -216,6 +218,7 @@ func (writer *fileWriter) applyChange(ctx context.Context, handle *Handle, base 
 	err := writer.applyWritePart(ctx, base, change)
 	if err == nil && writer.buffer.IsDirty() {
 		writer.unsavedHandles[handle] = struct{}{}
+		writer.changeCount++
 	}
 	return err
 }
@@ -275,7 +278,7 @@ func (writer *fileWriter) revalidateLease(ctx context.Context) (unleased *pb.Ino
 // resetBuffer replaces the buffer by an empty one.
 func (writer *fileWriter) resetBuffer() {
 	clear(writer.unsavedHandles)
-	writer.lastMappableHandle = 0
+	writer.lastMappableHandle, writer.changeCount = 0, 0
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	writer.buffer, writer.uploads.failed, writer.uploads.err = new(filebuffer.Buffer), nil, nil
@@ -283,8 +286,11 @@ func (writer *fileWriter) resetBuffer() {
 	writer.updateDirtyBytesLocked()
 }
 
-// discardBuffer loses the unsaved writes, and reports that to the handles that made them.
+// discardBuffer loses the unsaved writes, and reports that to the handles that made them and to the Sync of the others.
 func (writer *fileWriter) discardBuffer(cause error) {
+	if cause != nil && len(writer.unsavedHandles) > 0 {
+		writer.state.writeLoss.Store(&writeLoss{cause: &cause})
+	}
 	for handle := range writer.unsavedHandles {
 		if cause != nil {
 			writer.volume.unreportedLosses.Store(handle, fmt.Errorf("writes to %q were discarded: %w", writer.formatPath(), cause))

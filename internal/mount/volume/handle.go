@@ -150,8 +150,11 @@ func (handle *Handle) Extend(ctx context.Context, size uint64) error {
 	})
 }
 
-// Sync is fsync. A commit cannot be abandoned, so it ignores the context, like Flush and Release.
-func (handle *Handle) Sync(context.Context) error {
+// Sync is fsync. A commit cannot be abandoned, so it ignores the end of ctx, like Flush and Release.
+func (handle *Handle) Sync(ctx context.Context) error {
+	if change := getSynchronousChange(ctx); change != nil {
+		return handle.syncChange(ctx, *change)
+	}
 	var err error
 	if writer := handle.state.fileWriter.Load(); writer != nil {
 		err = writer.runCommit(commitAndKeep)
@@ -162,6 +165,9 @@ func (handle *Handle) Sync(context.Context) error {
 	if !session.IsOutcomeUnknown(err) && handle.volume.lostWrites.reportLoss(handle.state.id, handle.openedAt) {
 		err = cmp.Or(err, errLostAfterClose)
 		handle.volume.forgetLossesAfterClose(handle.state.id)
+	}
+	if !session.IsOutcomeUnknown(err) {
+		err = cmp.Or(err, handle.reportWriteLoss())
 	}
 	return cmp.Or(handle.reportFailure(), err)
 }

@@ -36,6 +36,7 @@ type inodeState struct {
 	handleCount atomic.Uint64
 	// storeLoss is the loss of stores into a mapping that fails the most handles, or nil.
 	storeLoss atomic.Pointer[storeLoss]
+	writeLoss atomic.Pointer[writeLoss]
 
 	// Each of these is set at most once.
 	fileWriter      atomic.Pointer[fileWriter]

@@ -105,9 +105,11 @@ func (volume *Volume) recordStoreLoss(state *inodeState, cause error, lastHandle
 	if GetErrno(cause) == syscall.EHOSTUNREACH { // That errno promises a retry.
 		cause = fmt.Errorf("%w: %w", syscall.EIO, cause)
 	}
+	loss := &storeLoss{cause, lastHandle}
+	state.writeLoss.Store(&writeLoss{cause: &loss.cause})
 	for {
 		previous := state.storeLoss.Load()
-		if previous != nil && previous.lastHandle > lastHandle || state.storeLoss.CompareAndSwap(previous, &storeLoss{cause, lastHandle}) {
+		if previous != nil && previous.lastHandle > lastHandle || state.storeLoss.CompareAndSwap(previous, loss) {
 			return
 		}
 	}

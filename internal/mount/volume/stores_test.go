@@ -52,9 +52,11 @@ func TestFencedStoresFailEachHandleThatMayHaveMadeThem(t *testing.T) {
 		requireErrno(t, mapper.Sync(ctx), syscall.EIO)
 		requireErrno(t, mapper.Flush(ctx, 0), syscall.EIO)
 	}
-	for _, handle := range []*Handle{reader, writer, openedAfterStore, far.openFile(file, syscall.O_RDWR)} {
-		requireErrno(t, handle.Sync(ctx), 0)
+	for _, handle := range []*Handle{reader, writer, openedAfterStore} {
+		requireErrno(t, handle.Sync(ctx), syscall.EIO)
+		requireErrno(t, handle.Flush(ctx, 0), 0)
 	}
+	requireErrno(t, far.openFile(file, syscall.O_RDWR).Sync(ctx), 0)
 	far.requireContent(file, []byte("other"))
 }
 

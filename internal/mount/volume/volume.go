@@ -77,7 +77,7 @@ type Volume struct {
 	prefetcher *prefetch.Prefetcher
 	// background is the context of commits and other work that no caller may abandon. Close ends it.
 	background     context.Context
-	stopBackground context.CancelFunc
+	stopBackground context.CancelCauseFunc
 
 	// isClosing is set at the start of Close. Nothing enters a buffer afterwards.
 	isClosing atomic.Bool
@@ -128,7 +128,7 @@ func New(config Config) *Volume {
 	volume.closing = make(chan struct{})
 	volume.cleanupSlots, volume.mutationSlots = semaphore.NewWeighted(math.MaxInt64), semaphore.NewWeighted(math.MaxInt64)
 	volume.contendedFiles, _ = lru.New[uint64, struct{}](maxContendedFileCount) // It fails only for a size below 1.
-	volume.background, volume.stopBackground = context.WithCancel(context.Background())
+	volume.background, volume.stopBackground = context.WithCancelCause(context.Background())
 	volume.usage.recentFiles = make([]atomic.Uint64, max(config.MetadataCacheBytes/cacheBytesPerRecentFile, 1))
 	volume.blocks = blockcache.New(volume.background, extentSource{volume}, config.BlockCacheBytes)
 	volume.session = config.Connection.NewSession(sessionHandler{config.Invalidator, volume}, config.MetadataCacheBytes)

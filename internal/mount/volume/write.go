@@ -89,18 +89,18 @@ func (handle *Handle) changeLeasedFile(ctx context.Context, write *writeRequest,
 	changeBuffer := func(isLeaseOptional bool) error {
 		return writer.changeBuffer(ctx, handle, isLeaseOptional, func(base *pb.Inode) error { return change(writer, base) })
 	}
-	err := changeBuffer(writer.mayWriteThrough(write) && !write.needsLease)
-	if errors.Is(err, errContended) {
-		if err = writer.writeThrough(ctx, handle, write); errors.Is(err, syscall.EBUSY) {
-			err = changeBuffer(false)
+	err := writer.runChange(ctx, handle, func() error {
+		err := changeBuffer(writer.mayWriteThrough(write) && !write.needsLease)
+		if errors.Is(err, errContended) {
+			if err = writer.writeThrough(ctx, handle, write); errors.Is(err, syscall.EBUSY) {
+				err = changeBuffer(false)
+			}
 		}
-	}
+		return err
+	})
 	if writer.lastChange = clock.Now(); write != nil && err == nil {
 		writer.runBytes += len(write.data)
 		writer.turn.length += len(write.data)
-	}
-	if err == nil && handle.flags&syscall.O_DSYNC != 0 && getWriteHook(ctx) == nil {
-		err = writer.commitBuffer(commitAndKeep)
 	}
 	return err
 }

@@ -59,7 +59,7 @@ func (c *checker) checkAvailability() {
 		handle := operation.Handle
 		if !operation.IsPending() && !operation.HasResult() &&
 			!c.canReportLoss(operation, cmp.Or(lockTimes[handle], writeTimes[handle])) && !c.canReportLostStore(operation) &&
-			!c.canReportLossAfterClose(operation) && !c.canLackSpace(operation) {
+			!c.canReportLossAfterClose(operation) && !c.canLackSpace(operation, c.getOpenTime(operation)) && !c.canReportLossOfOtherDescriptor(operation) {
 			c.checkError(operation)
 		}
 		c.checkDuration(operation)
@@ -93,14 +93,37 @@ func (c *checker) canReportLoss(operation *history.Operation, leaseNs int64) boo
 	})
 }
 
-// canLackSpace reports whether operation stores data or saves it, and failed with ENOSPC for a full disk since its descriptor was opened.
-func (c *checker) canLackSpace(operation *history.Operation) bool {
+// canLackSpace reports whether operation stores data or saves it, and failed with ENOSPC for a full disk since startNs.
+func (c *checker) canLackSpace(operation *history.Operation, startNs int64) bool {
 	isStoring := operation.Kind.IsSave() || slices.Contains([]history.Kind{
 		history.KindWrite, history.KindAppend, history.KindReplace, history.KindCreate, history.KindSetAttribute, history.KindTruncate, history.KindExtend,
 	}, operation.Kind)
 	return operation.Errno == syscall.ENOSPC && isStoring && slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
-		return fault.Kind == history.FaultDiskFull && isDuringFault(fault, c.getOpenTime(operation), operation.ReturnNs)
+		return fault.Kind == history.FaultDiskFull && isDuringFault(fault, startNs, operation.ReturnNs)
 	})
+}
+
+// canReportLossOfOtherDescriptor reports whether operation is a sync whose error a fault can have caused for an unsaved write
+// to its file on its mount, and the descriptor of that write had not told its outcome when that of the sync was opened.
+func (c *checker) canReportLossOfOtherDescriptor(operation *history.Operation) bool {
+	if operation.Kind != history.KindSync || isRefusal(operation) {
+		return false
+	}
+	lostHandles, lockedHandles := map[history.ID]bool{}, map[history.ID]bool{}
+	for _, other := range c.Operations {
+		switch {
+		case other.Path != operation.Path || other.Mount != operation.Mount || other.Handle == operation.Handle || operation.Precedes(other):
+		case c.isRevocable(other) && (c.canReportLoss(operation, other.CallNs) || c.canLackSpace(operation, other.CallNs)):
+			lostHandles[other.Handle] = true
+		case other.Kind.IsLock():
+			lockedHandles[other.Handle] = true
+		case other.IsPending() || other.ReturnNs >= c.getOpenTime(operation):
+		// canReportLossAfterClose judges a refused close. A sync keeps the buffer after ENOSPC, and can after the EIO of a lost lock.
+		case other.Kind == history.KindClose || other.Kind == history.KindSync && other.Errno == syscall.EIO && !lockedHandles[other.Handle]:
+			delete(lostHandles, other.Handle)
+		}
+	}
+	return len(lostHandles) > 0
 }
 
 // canReportLossAfterClose reports whether operation is a sync with EIO that follows a refused close with unsaved writes to

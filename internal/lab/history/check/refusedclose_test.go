@@ -31,6 +31,7 @@ func TestSyncReportsARefusedCloseOnce(t *testing.T) {
 			b.nowNs += int64(delay)
 			b.addOperation("a", history.Operation{Kind: history.KindMove})
 			b.nowNs += int64(time.Minute)
+			b.addOperation("a", history.Operation{Kind: history.KindClose, Handle: write.Handle, Errno: syscall.EIO})
 			b.addOperation("a", history.Operation{Kind: history.KindSync, Handle: b.addOperation("a", history.Operation{Kind: history.KindOpen}).ID, Errno: syscall.EIO})
 			b.addRead("b")
 		}

@@ -1,0 +1,22 @@
+# Bug 760: `fsync` through a second descriptor confirmed a discarded write
+
+**Found by** the independent tester of the core (a model). After a fence, or a recall on full disks, only the descriptor that had written got the error.
+
+**Cause.** `discardBuffer` failed the handles that had written, and recorded the loss for the file only after a refused `close`. Lost stores likewise
+missed descriptors that were not open for both reading and writing.
+
+**Fix.** Each loss is recorded in the open file's state. As with Linux's write-back errors, it fails the `fsync` of each descriptor that was opened before its first report.
+Writes and `close` of other descriptors still succeed. Two differences from Linux are deliberate:
+
+- The error stays, so that a repeated `fsync` confirms nothing.
+- The failed `close` of a descriptor that wrote counts as a report. Otherwise a program that opens the file again and repeats its save would get a false error.
+
+The record after a refused `close` is separate, because it outlives the file's handles and only an `fsync` can report it.
+
+**Cost.** A descriptor that has lost nothing itself must be reopened before its `fsync` succeeds.
+
+**Checkers.** The history checker accepts the error if a fault can have lost another descriptor's write on that mount, and that descriptor had not told the outcome at the open.
+`tools/promisecheck` has one syncing descriptor for each file and mount, and is unchanged.
+
+**Tests** (Linux 7.3.0-fc-v892): `writeloss_test.go`, `TestSyncReportsTheLossOfAnotherDescriptor`; `history/fsync_of_second_descriptor_confirms_lost_write`,
+`history/fsync_of_second_descriptor_misses_enospc`. `TestFencedStoresFailEachHandleThatMayHaveMadeThem` had required the wrong success.
