@@ -305,7 +305,24 @@ func (announcer *announcer) markPeriodicUpdates(isBroadcast bool) {
 	}
 }
 
+// recipients are those that get one update.
+type recipients struct {
+	isEverybody bool
+	nodes       map[uint32]bool
+	subscribers map[*transport.Conn]bool
+}
+
+// takeRecipients must precede the reads of the announced state. A change that those miss then causes another update.
+func (announcer *announcer) takeRecipients() recipients {
+	announcer.mutex.Lock()
+	defer announcer.mutex.Unlock()
+	due := recipients{announcer.hasChanged, announcer.dueNodes, announcer.dueSubscribers}
+	announcer.hasChanged, announcer.dueNodes, announcer.dueSubscribers = false, map[uint32]bool{}, map[*transport.Conn]bool{}
+	return due
+}
+
 func (announcer *announcer) sendUpdates() {
+	due := announcer.takeRecipients()
 	node, identity := announcer.node, announcer.node.identity.Load()
 	role := announcedRole{identity.VerifiedRunID, identity.IsServing && !identity.NeedsRenewal, sharesMap(identity), node.evidence.getState()}
 	announcer.lastSequence++
@@ -329,44 +346,39 @@ func (announcer *announcer) sendUpdates() {
 	nodeUpdate.MapVersion, update.MapVersion = nodeMap.Version, mountMap.Version
 	announcer.mutex.Lock()
 	if role != announcer.lastRole {
-		announcer.lastRole, announcer.hasChanged = role, true
+		announcer.lastRole, due.isEverybody = role, true
 	}
 	for group, term := range announcer.terms {
 		update.Leaderships = append(update.Leaderships, &pb.Leadership{Group: group, Term: term})
 	}
 	nodeUpdate.Leaderships = update.Leaderships
 	announcer.peers[node.number] = peerRecord{update: nodeUpdate, heardAt: clock.Now(), isAgreed: role.verifiedRunID != 0}
-	announcer.sendToNodesLocked(newUpdateEncoder(nodeUpdate, nodeMap))
-	announcer.sendToSubscribersLocked(newUpdateEncoder(update, mountMap))
-	announcer.hasChanged = false
+	announcer.sendToNodesLocked(due, newUpdateEncoder(nodeUpdate, nodeMap))
+	announcer.sendToSubscribersLocked(due, newUpdateEncoder(update, mountMap))
 	announcer.mutex.Unlock()
 	node.watcher.SetLeaderships(update)
 }
 
 // sendToNodesLocked ignores a dropped frame, because the next connection or broadcast repeats it.
-func (announcer *announcer) sendToNodesLocked(encoder *updateEncoder) {
+func (announcer *announcer) sendToNodesLocked(due recipients, encoder *updateEncoder) {
 	node := announcer.node
 	for number := range node.topology.Load().lanAddresses {
-		if number != node.number && (announcer.hasChanged || announcer.dueNodes[number]) {
+		if number != node.number && (due.isEverybody || due.nodes[number]) {
 			payload := encoder.encodeFor(announcer.peerVersions[number])
 			node.lan.sendToNode(number, transport.LaneControl, transport.ServiceSiteMap, payload)
 		}
 	}
-	clear(announcer.dueNodes)
 }
 
-func (announcer *announcer) sendToSubscribersLocked(encoder *updateEncoder) {
-	if announcer.hasChanged {
-		announcer.markSubscribersLocked()
-	}
-	for conn := range announcer.dueSubscribers {
-		if sentVersion, isSubscribed := announcer.subscribers[conn]; isSubscribed {
-			if !conn.Send(transport.ServiceSiteMap, encoder.encodeFor(sentVersion)) {
-				continue
-			}
+func (announcer *announcer) sendToSubscribersLocked(due recipients, encoder *updateEncoder) {
+	for conn, sentVersion := range announcer.subscribers {
+		switch {
+		case !due.isEverybody && !due.subscribers[conn]:
+		case conn.Send(transport.ServiceSiteMap, encoder.encodeFor(sentVersion)):
 			announcer.subscribers[conn] = encoder.version
+		default:
+			announcer.dueSubscribers[conn] = true
 		}
-		delete(announcer.dueSubscribers, conn)
 	}
 }
 

@@ -1,6 +1,11 @@
 package node
 
-import "github.com/guhl-pictures/roamfs/internal/rpc/pb"
+import (
+	"runtime"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
 
 // RecordObjection acts as a shard that has detected a rollback.
 func (node *Node) RecordObjection(site uint32) { node.admission.recordLastingObjection(site) }
@@ -23,3 +28,19 @@ func (node *Node) ApplyRunOfCopy(number uint32) bool {
 	node.announcer.applyUpdate(peer)
 	return true
 }
+
+// ToggleDegradation changes the announced health while the announcer builds an update, delay after that was requested.
+func (node *Node) ToggleDegradation(delay time.Duration) {
+	var degradation *pb.Degradation
+	if !node.IsDegraded() {
+		degradation = &pb.Degradation{Cause: pb.HealthCause_HEALTH_CAUSE_CPU}
+	}
+	node.announcer.updateAll()
+	for start := time.Now(); time.Since(start) < delay; {
+		runtime.Gosched()
+	}
+	node.announceHealth(degradation)
+}
+
+// IsDegraded reports the health that the node must announce.
+func (node *Node) IsDegraded() bool { return node.isDegraded(node.number) }
