@@ -16,3 +16,11 @@ The mount keeps its lease and its bytes. The owner stops asking a second after t
 **Cost.** The file is unavailable at its owner's site, too, until the writer can save or is killed.
 
 **Tests.** `TestWaitForWriterWithRefusedCommitsIsRefused`, `TestReleaseRequestCountsRefusedCommits`, `storage/unsaved_writer_blocks_readers`.
+
+## Open: the refusal
+
+A read must return the writes that have returned, and only the writer's memory has them. So the owner can wait, refuse, or discard them, and the first and the last were the bugs above.
+
+**Left to try.** The mount could send its bytes to the owner without storing them at its own site, as small writes of a contended file do.
+
+**Test.** `storage/unsaved_writer_blocks_readers --success` is an expected failure.

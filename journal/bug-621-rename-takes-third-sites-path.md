@@ -11,3 +11,5 @@ The rename of another site's *file* into such a directory still succeeds, and th
 **Cost.** One round trip for such a rename, only in a cut. A site that still has an unused pin on the moved directory can refuse it too.
 
 **Tests.** `TestRenameInCutKeepsThePathOfThirdSite`, `history/rename_in_cut_takes_third_site_path`.
+With `--file`, that script shows the rename of a file, and is an expected failure. The site cannot get a pin from the cut-off owner, so either the rename or the later walk must be refused,
+unless sites pass on their own pins, which was not tried.

@@ -3,6 +3,7 @@
 Two of tokyo's six nodes are down, so saves there are refused if their extents hash to those nodes. A tokyo mount has
 appended to a file of vancouver, whose nodes and links are all up. At vancouver, stat and read of that file and `ls -l` of
 its directory neither return nor are refused.
+With --success, the commands must also succeed.
 Control: the same two nodes are down, and tokyo has not written.
 """
 from storage_common import *
@@ -44,6 +45,8 @@ def check_readers(simulation):
     for command, process in zip(commands, processes):
         outcome = "still waiting" if process.poll() is None else "returned"
         report_result(f"`{' '.join(command)}` at {SITE} after {time.monotonic() - start_time:.0f} s", outcome, "returned")
+        if "--success" in sys.argv:
+            report_result(f"exit status of {command[0]}", process.poll(), 0)
     for node in failed_nodes:
         simulation.run_sim("node", "start", node)
     print("exit codes after the start of the nodes:", [process.wait(60) for process in processes])
