@@ -24,8 +24,13 @@ I made the mount refuse a `stat` of a pinned directory, and still answer permiss
 `git init`, `rsync`, `df` and Python's strict `realpath` failed too, because they `stat` the ancestors. All work without that change. No answer to such a `stat` is both current and usable, so I kept the old times.
 
 ## Not fixed: a cut during a change
-For a rename, [path-pins.md](path-pins.md) shows that no fix exists. For `chmod` and `chown`, the holder could allow a search that both versions allow. That was not tried. It would
-have to refuse `stat`, with the effects above, and needs a mount that runs as root.
+For a rename, [path-pins.md](path-pins.md) shows that no fix exists. For `chmod` and `chown`, the holder could allow a search that both versions allow.
+
+**Attempt, not kept.** In a cut, a revoked pin still answered path walks and permission checks with the old mode, without a lease, and `stat` was refused. Eight directories went from 755 to 711, and the cut met each step (Linux 7.3.0).
+tokyo read all eight of its files. But for two directories whose `chmod` had returned, `access(R_OK)` of another user still succeeded there. The kernel's `GETATTR` does not say which permission it checks, and the bits that both
+modes have would give a false `EACCES` instead. A `chown` has the same problem. So the attempt replaced a refusal by a wrong answer.
+
+Only a frame of the caller's kernel stack could show that a check is a search, and a permission must not depend on a kernel symbol. The Go client does know that, and is left to try.
 
 `test/bugs/known/pinned_directory_has_stale_attributes.py` and `cut_in_ancestor_change_takes_path.py` therefore still fail.
 

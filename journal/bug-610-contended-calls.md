@@ -32,6 +32,8 @@ The script's `sendfile` took 24.2 and 23.7 s without these, and 6.1 and 2.1 s wi
 
 **Still open.** One round takes about 0.6 s for each mount with writes above 64 KiB at 150 ms, so about 16 of them exceed 10 s. Only executing such writes at the owner would end that, which is the attempt above.
 
+Renames of one name are serial, and each needs at least one round trip between the sites that own its directories, so enough mounts exceed any limit. [path-pins.md](path-pins.md#the-probe-and-contended-renames) has the attempts to shorten them.
+
 **Not reproduced.** The slow `copy_file_range` beside appenders. The single stalls of a save during a wipe, of `rsync` after a refusal and of a scene load left no trace, and were not tried again. Neither were contended renames on links of 300 ms or more.
 
 **A false lead.** `TestCallOfManyReadsDoesNotQueueBehindWritersForEach` took 60 s. The stacks showed that its `sendfile` had returned long before. The test's daemon had stopped serving while a read-ahead waited for the daemon's own lookup.

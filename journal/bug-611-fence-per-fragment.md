@@ -50,11 +50,16 @@ A mount that cannot trace its callers also still waits for each directory of a p
 
 **Test.** `history/dead_mount_is_fenced_per_fragment --watchdog` is an expected failure for its `ls -l`.
 
-## Open: a failover restarts the wait
+## Fixed in part: a failover restarts the wait
 
 **Found by** the history checker with `--overlap` and seed 2, on four loaded cores. Mounts were killed, and nodes 2.95 s later. Many calls took 6 to 7 s, and one rename 10.1 s.
 
 The old leader had almost waited out the dead mount's lease. Its successor cannot know when that was last renewed, and waits 3 s again. By the times in the logs, the rename then met the fence of one more file.
-Logging the silence of a mount, as is done for a peer, would shorten the second wait. That was not built. The same run showed bug [626](bug-626-dead-mount-delays-two-leaders.md).
+The same run showed bug [626](bug-626-dead-mount-delays-two-leaders.md).
+
+**Fix, for a killed mount.** Its leases end at most 3 s after a replica has applied its exit, so a successor waits no longer than that (`TestFailoverDoesNotRestartTheWaitForAnExitedMount`).
+
+**Open, for a silent one.** It may have answered the old leader just before that failed, and the successor has the same log in both cases. A shorter wait would then give a stale read, or a fence after under 3 s of silence.
+A leader could stop its renewals and log that, as it does for a peer, which would limit the restart to the time before that entry. That is left to try.
 
 `history/promises_with_all_methods` accepts a call of up to 13 s that overlaps faults of a mount and of a node.

@@ -127,7 +127,7 @@ check_mutant lease-end-hand-over DelaysNoSystemCall 'the refusal took' \
   protocol/shard/lease_ends.go 'holder.Mount == 0 && end != 0' 'false'
 
 check_mutant lease-end-after-resumption AfterShortCut 'stale or wrong read' \
-  protocol/shard/lease_ends.go 'if ends[change.Site] = 0; change' 'if change'
+  protocol/shard/lease_ends.go 'if ends.peers[change.Site] = 0; change' 'if change'
 
 check_mutant renewal-suspension CannotLog 'stale or wrong read' \
   protocol/shard/grantor.go ' || !grantor.registry.isRenewable(session.Holder)' ''

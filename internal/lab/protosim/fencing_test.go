@@ -284,6 +284,18 @@ func TestFilesOfAnExitedMountNeedNoProbes(t *testing.T) {
 	}
 }
 
+func TestFailoverDoesNotRestartTheWaitForAnExitedMount(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		reader, writer, files := sim.startLeasedFiles(1)
+		writer.crashProcess()
+		writer.reportExit()
+		restart := func() {}
+		sim.loop.Schedule(2*time.Second, func() { restart = crashNode(writer.site.groups[fragment.GetShard(files[0])].leader.node) })
+		reader.checkDuration("the read", lease.Duration+time.Second, func() { reader.readFragment(files[0], query{}) })
+		restart()
+	})
+}
+
 // reportExit sends what the watchdog of a crashed mount sends.
 func (mount *mount) reportExit() {
 	for shard := range mount.sim.shardCount {

@@ -15,16 +15,32 @@ import (
 // cover this timeout, an election and lease.Duration. See journal/refusal-time.md.
 const suspensionTimeout = lease.RenewalInterval + 150*time.Millisecond
 
-// LeaseEnds has, by site, when the leases of a peer whose renewals are suspended end on this machine's
-// clock, and 0 if that is unknown. Each replica keeps one, and resets it when it skips log entries.
-type LeaseEnds [fragment.MaxSite + 1]clock.Instant
+// maxRecentExitCount bounds LeaseEnds.exits.
+const maxRecentExitCount = 64
+
+// LeaseEnds has when the leases that nobody renews end on this machine's clock. Each replica keeps one, and
+// resets it when it skips log entries.
+type LeaseEnds struct {
+	// peers is indexed by site, and is 0 unless its renewals are known to be suspended.
+	peers [fragment.MaxSite + 1]clock.Instant
+	// exits has the latest mounts that have exited.
+	exits []mountExit
+}
+
+type mountExit struct {
+	mount    uint64
+	leaseEnd clock.Instant
+}
 
 // RecordResult must get the result of each applied command, with the time after its commit.
 func (ends *LeaseEnds) RecordResult(result *state.Result, now clock.Instant) {
 	if change := result.HolderRegistryChange; change != nil && change.Mount == 0 {
-		if ends[change.Site] = 0; change.RemainingLeaseNs != nil {
-			ends[change.Site] = now.Add(time.Duration(change.GetRemainingLeaseNs()))
+		if ends.peers[change.Site] = 0; change.RemainingLeaseNs != nil {
+			ends.peers[change.Site] = now.Add(time.Duration(change.GetRemainingLeaseNs()))
 		}
+	} else if change.GetHasExited() {
+		ends.exits = ends.exits[max(len(ends.exits)+1-maxRecentExitCount, 0):]
+		ends.exits = append(ends.exits, mountExit{change.Mount, now.Add(lease.Duration + lease.DriftMargin)})
 	}
 }
 
@@ -80,8 +96,13 @@ func (registry *holderRegistry) startSuspension(holder lease.Holder) {
 // getEarlierLeaseEnd returns when the leases that holder has from earlier terms end. Those were granted
 // before this term began, so they have expired one lease duration later at the latest.
 func (registry *holderRegistry) getEarlierLeaseEnd(holder lease.Holder) clock.Instant {
-	if end := registry.config.LeaseEnds[holder.Site]; holder.Mount == 0 && end != 0 {
+	if end := registry.config.LeaseEnds.peers[holder.Site]; holder.Mount == 0 && end != 0 {
 		return end
+	}
+	for _, exit := range registry.config.LeaseEnds.exits {
+		if exit.mount == holder.Mount {
+			return exit.leaseEnd
+		}
 	}
 	return registry.env.Now().Add(lease.Duration + lease.DriftMargin)
 }
