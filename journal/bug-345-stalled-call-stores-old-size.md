@@ -18,9 +18,11 @@
 | A later request under that lock | That request can keep the lock while it waits for a lease. |
 | The thread sleeps interruptibly, opens the file or has exited | The next holder of the lock can wait for the READ before it sends a request. |
 
-A size at or above the marker damages no page, so it only has to be stored before the mount lowers the size. Any sleep of the thread shows that, or 100 µs of its processor time. Without `/proc`, the lock does.
+A size at or above the marker damages no page, so it only has to be stored before the mount lowers the size. Any sleep of the thread shows that, or 100 µs of its processor time. Without `/proc`, only the lock does.
+A first version failed the READ if that took 250 ms. With a mount in a PID namespace, 26 of 983 page faults then failed without any stall, against 0 of 1,997 before: a `pwrite` had the lock and waited for the page.
+That READ now succeeds, and its page is dropped if the marker arrives later. Such a thread's stall can therefore still expose the padding for an instant (313), but loses nothing. That load then made about a third fewer page faults than before, and none failed.
 
-A READ waits while the thread has no processor. Otherwise it fails after 250 ms, since the call may be waiting for its page. No timeout lets it succeed.
+For a lower size, a READ waits while the thread has no processor. Otherwise it fails after 250 ms, since the call may be waiting for its page. No timeout lets it succeed.
 
 **Cost.** After such a stall, a page fault can get `SIGBUS`: 1 of the script's 3 did. A recall after a change of attributes reads `/proc` once, and may take the lock. In return, `chmod` and `link` of an uncontended file drop no pages, which ends [340](bug-340-append-after-own-chmod.md).
 

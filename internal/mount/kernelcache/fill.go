@@ -123,8 +123,6 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		switch {
-		case errors.Is(err, errLockedCallBlocked):
-			err = errLockedCallBlocked
 		case err != nil:
 		case pages.isTruncatedByLookup(filled): // The failure lets the lookup finish. The kernel repeats a read-ahead.
 			err = fmt.Errorf("the kernel is still storing the size that file %s had under an expired lease: %w", fragment.Format(file), syscall.EINTR)

@@ -13,7 +13,7 @@ import (
 
 // After the reply to a SETATTR, LINK, FALLOCATE or WRITE, the calling thread stores a size whenever it runs, whatever the kernel has
 // learned since. A size that is too small zeroes the pages beyond it and crops their write-back, and one that is too large exposes
-// the padding. So those pages are filled only once that call is known to have ended. A timeout only ever fails the READ.
+// the padding. So those pages are filled only once that call is known to have ended.
 
 var errLockedCallBlocked = fmt.Errorf("a call that stores an outdated file size may be waiting for this page: %w", syscall.EINTR)
 
@@ -85,6 +85,7 @@ func (call *LockedCall) isStalled() bool {
 }
 
 // waitForStoredSize returns nil once call has raised the kernel's size of file, which it does before it next sleeps.
+// For an unknown thread it also does after ReplyMargin: only the lock could tell, and in plain use its next holder waits for the READ.
 func (cache *Cache) waitForStoredSize(file uint64, call *LockedCall) error {
 	switch {
 	case !call.isReplied.Load():
@@ -94,11 +95,18 @@ func (cache *Cache) waitForStoredSize(file uint64, call *LockedCall) error {
 	case call.thread.ReadStatus() != "":
 		return errNotCovered
 	}
-	call.lockWait.Do(func() { go cache.waitForEnd(file, call) })
-	if cache.waitWhile(file, ReplyMargin, func(*pageState) bool { return !call.hasEnded.Load() }); !call.hasEnded.Load() {
-		return fmt.Errorf("%w: %w", errNotCovered, errLockedCallBlocked)
-	}
+	call.lockWait.Do(func() { go cache.revokeAfterLateMarker(file, call) })
+	cache.waitWhile(file, ReplyMargin, func(*pageState) bool { return !call.hasEnded.Load() })
 	return nil
+}
+
+// revokeAfterLateMarker drops the padded page of file if call ends with a marker that a lookup had replaced.
+func (cache *Cache) revokeAfterLateMarker(file uint64, call *LockedCall) {
+	kernelSize, _ := cache.waitForEnd(file, call)
+	var isLate bool
+	if cache.updateNode(file, func(node *node) { isLate = kernelSize >= SizeMarker && node.pages.size.hasLastPage }); isLate {
+		cache.revokeFile(file)
+	}
 }
 
 // waitForEnd takes the lock of file after call, and returns the kernel's size. isKnown is false if that has failed

@@ -53,12 +53,6 @@ func TestPageIsNotFilledWhileACallMayStoreAnOutdatedSize(t *testing.T) {
 			file.cache.BeginExtension(file.id, call).FinishExtension(oldSize + 1)
 			return oldSize + 1
 		},
-		"append at the marker": func(file *stalledFile, _ *LockedCall) uint64 {
-			write := file.cache.BeginWrite(file.id, 0, SizeMarker, 1, true)
-			write.Finish(oldSize, 1)
-			write.Call.RecordReply()
-			return SizeMarker + 1
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -77,13 +71,30 @@ func TestPageIsNotFilledWhileACallMayStoreAnOutdatedSize(t *testing.T) {
 			}
 			file.kernelSize.Store(repliedSize)
 			close(file.unlocked)
-			file.cache.waitWhile(file.id, time.Minute, func(pages *pageState) bool {
-				return len(pages.size.outdated) > 0 || pages.size.misplacedAt != 0 && !pages.size.misplacedCall.hasEnded.Load()
-			})
+			file.cache.waitWhile(file.id, time.Minute, func(pages *pageState) bool { return len(pages.size.outdated) > 0 })
 			if file.fillFirstPage(t, func() {}); file.kernelSize.Load() != newSize {
 				t.Errorf("the kernel has size %d after the next READ, expected %d", file.kernelSize.Load(), newSize)
 			}
 		})
+	}
+}
+
+func TestLateMarkerOfAnUnknownThreadDropsThePaddedPage(t *testing.T) {
+	file := &stalledFile{leasedFile: openLeasedFile(100), unlocked: make(chan struct{})}
+	file.cache.kernel, file.cache.backend = file, file
+	write := file.cache.BeginWrite(file.id, 0, SizeMarker, 1, true)
+	write.Finish(99, 1)
+	write.Call.RecordReply()
+	file.fillFirstPage(t, func() {})
+	file.kernelSize.Store(SizeMarker + 1)
+	close(file.unlocked)
+	var hasLastPage bool
+	file.cache.waitWhile(file.id, time.Minute, func(pages *pageState) bool {
+		hasLastPage = pages.size.hasLastPage
+		return hasLastPage
+	})
+	if hasLastPage {
+		t.Error("the kernel has the marker and a padded page, expected a drop")
 	}
 }
 
