@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
@@ -155,5 +156,19 @@ func TestCopyOfSnapshotServesItsSiteInPartitionAfterRestart(t *testing.T) {
 	}
 	if _, err := os.Stat(cluster.GetPath("tokyo-1", "work/cat")); !errors.Is(err, syscall.EHOSTUNREACH) {
 		t.Errorf("the unsealed source returned error %v, expected EHOSTUNREACH", err)
+	}
+}
+
+func TestUnsealKeepsAFutureMtimeOutOfCtime(t *testing.T) {
+	cluster := harness.StartCluster(t, buildTopology(1, 1))
+	writeRecoveryFiles(t, cluster, "vancouver-1", "shot/frame")
+	path, futureTime := cluster.GetPath("vancouver-1", "shot/frame"), time.Now().AddDate(1, 0, 0)
+	harness.RequireNoError(t, os.Chtimes(path, futureTime, futureTime))
+	cluster.RunCommand("seal", filepath.Dir(path))
+	cluster.RunCommand("unseal", filepath.Dir(path))
+	var status syscall.Stat_t
+	harness.RequireNoError(t, syscall.Stat(path, &status))
+	if status.Mtim.Nano() != futureTime.UnixNano() || status.Ctim.Nano() >= futureTime.UnixNano() {
+		t.Errorf("mtime is %d and ctime %d, expected %d and an earlier time", status.Mtim.Nano(), status.Ctim.Nano(), futureTime.UnixNano())
 	}
 }

@@ -214,15 +214,25 @@ func (restore *restorer) createNode(name restoredName) error {
 	reply, err := restore.cluster.Mutate(&pb.Mutation{Credentials: restore.caller, Kind: &pb.Mutation_Create{Create: create}})
 	restore.created[fragment.GetSealedIndex(name.entry.Child)] = reply.GetCreated()
 	if err == nil && create.AcquireWrite {
-		// The owner adds the file's references, and copies the extents that its site lacks.
-		commit := &pb.CommitWrite{Fence: firstFence, Release: true, Change: &pb.ContentChange{Slices: node.Inode.Slices, Size: template.Size, MtimeNs: template.MtimeNs}}
-		err = restore.updateFragment(reply.Created, &pb.Operation{Kind: &pb.Operation_CommitWrite{CommitWrite: commit}})
+		err = restore.commitSlices(reply.Created, node.Inode)
 	}
 	if err != nil {
 		return err
 	}
 	restore.cluster.ReportProgress(1, template.Size)
 	return restore.setHold(name.entry.Child, restore.holdSites[name.directory])
+}
+
+// commitSlices gives the new fragment file the slices of source. The owner adds their references, and copies the extents that its site lacks.
+func (restore *restorer) commitSlices(file uint64, source *pb.Inode) error {
+	change := &pb.ContentChange{Slices: source.Slices, Size: source.Size}
+	// A commit raises ctime to its mtime, so one that may be in the future is set separately.
+	change.MtimeNs = min(source.MtimeNs, restore.tree.Root.Seal.GetTimeNs())
+	err := restore.updateFragment(file, &pb.Operation{Kind: &pb.Operation_CommitWrite{CommitWrite: &pb.CommitWrite{Fence: firstFence, Release: true, Change: change}}})
+	if err != nil || change.MtimeNs == source.MtimeNs {
+		return err
+	}
+	return restore.updateFragment(file, &pb.Operation{Kind: &pb.Operation_SetAttributes{SetAttributes: &pb.SetAttributes{MtimeNs: new(source.MtimeNs)}}})
 }
 
 // setHold sets the hold of the new fragment of id, which was created with that of inheritedSite.
