@@ -121,14 +121,23 @@ func readWholeFile(ctx context.Context, handle *volume.Handle, capacity uint64) 
 	return nil, syscall.EFBIG
 }
 
-// WriteFile creates or truncates a file, writes content and saves it. A reader can see the file
-// empty in between; write a temporary file and Rename it to replace content atomically. ctx covers only the
-// lookup of path, so its end leaves the file as it was.
+// WriteFile creates a file if necessary, and then replaces its bytes by content and saves them. A reader or a failure
+// can find a new file empty, and content above MaxAtomicWrite incomplete; write a temporary file and Rename it
+// to avoid both. ctx covers only the lookup of path, so its end leaves the file as it was.
 func (client *Client) WriteFile(ctx context.Context, path string, content []byte, mode fs.FileMode) error {
-	file, err := client.openFile(ctx, context.WithoutCancel(ctx), path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	flags := os.O_WRONLY | os.O_CREATE
+	if len(content) == 0 {
+		flags |= os.O_TRUNC
+	}
+	file, err := client.openFile(ctx, context.WithoutCancel(ctx), path, flags, mode)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	_, err = file.writeParts(content, func(ctx context.Context, part []byte, partOffset int) error {
+		if partOffset == 0 {
+			return file.handle.ReplaceContent(ctx, part)
+		}
+		return file.handle.Write(ctx, part, uint64(partOffset))
+	})
 	return cmp.Or(err, file.Close())
 }

@@ -52,6 +52,23 @@ type Buffer struct {
 	size uint64
 	// mtimeNs is the time of the latest change. It is 0 exactly if the buffer is empty.
 	mtimeNs int64
+	// isTruncated states that the buffer replaces all committed bytes.
+	isTruncated bool
+}
+
+// Truncate empties the file. The other methods then need the result of ApplyTruncation as their base.
+func (buffer *Buffer) Truncate(timeNs int64) {
+	buffer.slices, buffer.size, buffer.mtimeNs, buffer.isTruncated = nil, 0, timeNs, true
+}
+
+// ApplyTruncation returns the committed state of the file, without its bytes after a Truncate.
+func (buffer *Buffer) ApplyTruncation(base *pb.Inode, inlineContent []byte) (*pb.Inode, []byte) {
+	if !buffer.isTruncated {
+		return base, inlineContent
+	}
+	base = base.CloneVT()
+	base.Size, base.InlineLength, base.Slices, base.OmittedSliceCount = 0, 0, nil, 0
+	return base, nil
 }
 
 // IsDirty reports whether the buffer changes the file.
@@ -155,5 +172,9 @@ func (buffer *Buffer) MarkStored(extent *pb.Extent) {
 
 // BuildChange returns the change that commits the buffer. No extent may be resident.
 func (buffer *Buffer) BuildChange(base *pb.Inode) *pb.ContentChange {
-	return &pb.ContentChange{Slices: slices.Clone(buffer.slices), Size: buffer.GetSize(base), MtimeNs: buffer.mtimeNs}
+	change := &pb.ContentChange{Slices: slices.Clone(buffer.slices), Size: buffer.GetSize(base), MtimeNs: buffer.mtimeNs}
+	if buffer.isTruncated {
+		change.TruncateSize = new(uint64)
+	}
+	return change
 }

@@ -123,6 +123,9 @@ func (writer *fileWriter) resolveView(authority session.View) (view session.View
 	if writer.pending != nil {
 		authority.Inode, authority.Content = writer.pending.inode, writer.pending.content.GetInlineContent()
 	}
+	if isHeld {
+		authority.Inode, authority.Content = writer.buffer.ApplyTruncation(authority.Inode, authority.Content)
+	}
 	return authority, isHeld
 }
 
@@ -270,6 +273,7 @@ func (writer *fileWriter) revalidateLease(ctx context.Context) (unleased *pb.Ino
 		writer.discardBuffer(session.ErrFenced)
 		writer.endLease()
 	case view.Expiry == 0:
+		view, _ = writer.resolveView(view)
 		return view.Inode, nil
 	}
 	return nil, nil

@@ -46,6 +46,16 @@ func (handle *Handle) Append(ctx context.Context, data []byte) (offset uint64, e
 	return write.offset, err
 }
 
+// ReplaceContent truncates the file and writes data as one change.
+func (handle *Handle) ReplaceContent(ctx context.Context, data []byte) error {
+	return handle.changeFile(ctx, nil, func(writer *fileWriter, _ *pb.Inode) error {
+		timeNs := clock.GetWallTime().UnixNano()
+		writer.buffer.Truncate(timeNs)
+		writer.writeLocked(data, 0, timeNs)
+		return nil
+	})
+}
+
 func (handle *Handle) writeBytes(ctx context.Context, write *writeRequest) error {
 	if err := checkFileRange(write.offset, uint64(len(write.data))); err != nil || len(write.data) == 0 && !write.isAppend {
 		return err
