@@ -11,3 +11,5 @@
 **Cost.** One more `open` per entry, also if the mask excludes it, and another listing after a rename.
 
 **Test.** `clients/samba_listing_misses_renamed_file`. On Linux 7.3.0, the previous module fails it with 13 of 341 listings without the file, and 12 without the link.
+
+**A lead that did not repeat.** While another site saved four files by rename without pause, 248 of 248 listings had all four, and a link to one (Linux 7.3). The module omits an entry only if a later snapshot lacks both its name and its inode.

@@ -9,7 +9,13 @@
 **What failed first.** The module compared only base names. The independent tester of the mount's fixes (a model) could then not rename a link while its target was open
 under the same name in another directory (`clients/samba_cannot_rename_link_to_open_file`).
 
-**Limits**, from smbd's source. A rename within a directory passes no handle, so it fails if the client has the file open under that name both directly and through a link.
-smbd records a pending deletion for a file and a path, and the last handle to close performs it. If that one was opened through the new link, the link is deleted.
+**Second fix.** Two handles can have one file and one path, but different entries.
 
-**Test** (Linux 7.3.0-fc-v892): `clients/samba_deletes_link_that_replaced_file`.
+- smbd records a pending deletion for the file and the path, and the last handle to close performs it. That deleted a new link, or the file that had replaced a link.
+  A handle now deletes its link at its own close, so a deletion that is left to another handle always requires the file's own inode.
+- A rename within a directory passes no handle, and the module's search for it failed if the two disagreed. It now records the handle whose path smbd has just split, so it needs no `lstat`.
+  At first smbd's own opens of the parents cleared that record, and a rename between directories required nothing.
+
+**Limit.** smbd has no call between setting the pending deletion and the close that takes it back. If it is killed there, and the file has replaced its own link, the last handle deletes that file.
+
+**Tests** (Linux 7.3.0-fc-v892): `clients/samba_deletes_link_that_replaced_file`; `clients/samba_confuses_handles_of_one_name`, of which 5 cases in 10 failed before the second fix. The case with a renamed ancestor passed before.

@@ -278,9 +278,11 @@ struct dirent *roamfs_readdir(vfs_handle_struct *handle, files_struct *dirfsp, D
 {
 	struct dirent *entry;
 
-	/* A search for a name in another case asks for no attributes, and its request goes on to other calls. */
-	if (attributes != NULL) {
+	/* smbd's own reads, for a name in another case or before a deletion, go on to other calls whose errors it reports. */
+	if (dirfsp->fsp_flags.is_fsa) {
 		begin_listing();
+	}
+	if (attributes != NULL) {
 		SET_STAT_INVALID(*attributes);
 	}
 	errno = 0;
@@ -305,5 +307,6 @@ void roamfs_rewinddir(vfs_handle_struct *handle, DIR *directory)
 int roamfs_closedir(vfs_handle_struct *handle, DIR *directory)
 {
 	reset_directory_state();
+	finish_link_deletion(handle, file_find_fd(handle->conn->sconn, dirfd(directory)));
 	return SMB_VFS_NEXT_CLOSEDIR(handle, directory);
 }

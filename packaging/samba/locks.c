@@ -13,7 +13,16 @@ static bool is_updating_table;
 /* pending_lock is the lock that smbd is adding to its table, until the module has tried its fcntl locks. It is NULL otherwise. */
 static const struct lock_struct *pending_lock;
 
-/* copy_clamped_locks returns the locks of state with ends of at most INT64_MAX. An end of 2^64 would overflow in smbd. */
+/*
+ * get_fcntl_length returns a length that ends at INT64_MAX at most. An end of 2^64 would overflow in smbd.
+ * An empty lock conflicts with the ranges that have bytes on both sides of it, and fcntl has no empty range.
+ */
+static uint64_t get_fcntl_length(const struct lock_struct *lock)
+{
+	return lock->size == 0 && lock->start != 0 ? 1 : MIN(lock->size, INT64_MAX - lock->start);
+}
+
+/* copy_clamped_locks returns the locks of state with the lengths of get_fcntl_length. */
 static struct lock_struct *copy_clamped_locks(const struct handle_state *state)
 {
 	size_t count = talloc_array_length(state->locks);
@@ -22,7 +31,7 @@ static struct lock_struct *copy_clamped_locks(const struct handle_state *state)
 	SMB_ASSERT(locks != NULL);
 	for (size_t index = 0; index < count; index++) {
 		locks[index] = state->locks[index];
-		locks[index].size = MIN(locks[index].size, INT64_MAX - locks[index].start);
+		locks[index].size = get_fcntl_length(&locks[index]);
 	}
 	return locks;
 }
@@ -38,7 +47,7 @@ static int acquire_pending_lock(files_struct *fsp, struct handle_state *state)
 
 	pending_lock = NULL;
 	is_locking_exclusively = lock->lock_type == WRITE_LOCK;
-	is_acquired = set_posix_lock_windows_flavour(fsp, lock->start, lock->size, lock->lock_type, &lock->context, other_locks, count, &error);
+	is_acquired = set_posix_lock_windows_flavour(fsp, lock->start, get_fcntl_length(lock), lock->lock_type, &lock->context, other_locks, count, &error);
 	is_locking_exclusively = false;
 	TALLOC_FREE(other_locks);
 	if (!is_acquired) {
@@ -64,7 +73,7 @@ static void release_handle_lock(files_struct *fsp, struct handle_state *state, c
 		ARRAY_DEL_ELEMENT(state->locks, index, count);
 		state->locks = talloc_realloc(fsp, state->locks, struct lock_struct, count - 1);
 		other_locks = copy_clamped_locks(state);
-		release_posix_lock_windows_flavour(fsp, held.start, held.size, held.lock_type, &held.context, other_locks, count - 1);
+		release_posix_lock_windows_flavour(fsp, held.start, get_fcntl_length(&held), held.lock_type, &held.context, other_locks, count - 1);
 		TALLOC_FREE(other_locks);
 		return;
 	}
@@ -81,6 +90,12 @@ static bool remove_table_entry(vfs_handle_struct *handle, struct byte_range_lock
 	return is_removed;
 }
 
+static NTSTATUS convert_lock_error(struct lock_struct *lock, int error)
+{
+	lock->context.smblctx = UINT64_MAX; /* This value has smbd poll for a blocking lock, because the holder is no client of its own. */
+	return error == EACCES || error == EAGAIN ? NT_STATUS_LOCK_NOT_GRANTED : map_nt_error_from_unix(error);
+}
+
 NTSTATUS roamfs_lock_range(vfs_handle_struct *handle, struct byte_range_lock *locks, struct lock_struct *lock)
 {
 	files_struct *fsp = brl_fsp(locks);
@@ -92,9 +107,16 @@ NTSTATUS roamfs_lock_range(vfs_handle_struct *handle, struct byte_range_lock *lo
 		return NT_STATUS_INVALID_LOCK_RANGE;
 	}
 	pending_lock = lock;
+	/* smbd makes no call for an empty lock, even if its table has no other entry. */
+	if (lock->size == 0 && (error = acquire_pending_lock(fsp, get_handle_state(handle, fsp))) != 0) {
+		return convert_lock_error(lock, error);
+	}
 	is_updating_table = true;
 	status = SMB_VFS_NEXT_BRL_LOCK_WINDOWS(handle, locks, lock);
 	is_updating_table = false;
+	if (lock->size == 0 && !NT_STATUS_IS_OK(status)) {
+		release_handle_lock(fsp, get_handle_state(handle, fsp), lock);
+	}
 	if (pending_lock == NULL || !NT_STATUS_IS_OK(status) || !lp_posix_locking(fsp->conn->params) ||
 	    (error = acquire_pending_lock(fsp, get_handle_state(handle, fsp))) == 0) {
 		pending_lock = NULL;
@@ -102,8 +124,7 @@ NTSTATUS roamfs_lock_range(vfs_handle_struct *handle, struct byte_range_lock *lo
 	}
 	/* smbd has made no call, so its table has other entries. It would panic if this emptied a table that it had not stored yet. */
 	remove_table_entry(handle, locks, *lock);
-	lock->context.smblctx = UINT64_MAX; /* This value has smbd poll for a blocking lock, because the holder is no client of its own. */
-	return error == EACCES || error == EAGAIN ? NT_STATUS_LOCK_NOT_GRANTED : map_nt_error_from_unix(error);
+	return convert_lock_error(lock, error);
 }
 
 bool roamfs_unlock_range(vfs_handle_struct *handle, struct byte_range_lock *locks, const struct lock_struct *lock)

@@ -64,8 +64,10 @@ static void close_descriptor(int descriptor)
 static int roamfs_close(vfs_handle_struct *handle, files_struct *fsp)
 {
 	struct handle_state *state = VFS_FETCH_FSP_EXTENSION(handle, fsp);
-	int result = SMB_VFS_NEXT_CLOSE(handle, fsp);
+	int result;
 
+	finish_link_deletion(handle, fsp);
+	result = SMB_VFS_NEXT_CLOSE(handle, fsp);
 	if (state == NULL || state->close_error == 0) {
 		return result;
 	}
@@ -239,47 +241,41 @@ static unsigned long get_opened_inode(vfs_handle_struct *handle, files_struct *f
 	return link_inode != 0 ? link_inode : fsp->file_id.inode;
 }
 
-/* has_name reports whether the path of fsp leads to the entry name of directory. smbd's working directory is the share. */
-static bool has_name(files_struct *fsp, files_struct *directory, const struct smb_filename *name)
-{
-	const char *path = fsp->fsp_name->base_name, *separator = strrchr(path, '/');
-	struct stat opened, named;
+/* split_inode is the opened inode of the handle whose path smbd has split last. A rename within a directory passes no handle. */
+static unsigned long split_inode;
 
-	return strcmp(separator != NULL ? separator + 1 : path, name->base_name) == 0 && lstat(path, &opened) == 0 &&
-	       fstatat(fsp_get_pathref_fd(directory), name->base_name, &named, AT_SYMLINK_NOFOLLOW) == 0 && opened.st_ino == named.st_ino;
+static NTSTATUS roamfs_parent_pathname(vfs_handle_struct *handle, TALLOC_CTX *context, const struct smb_filename *path, struct smb_filename **parent,
+				       struct smb_filename **name)
+{
+	if (path->fsp != NULL && path->fsp->fsp_flags.is_fsa) {
+		split_inode = get_opened_inode(handle, path->fsp);
+	}
+	return SMB_VFS_NEXT_PARENT_PATHNAME(handle, context, path, parent, name);
 }
 
-/* get_required_inode returns the inode that name must have, or 0 for any. For a symbolic link, name->st is that of the target. */
-static unsigned long get_required_inode(vfs_handle_struct *handle, files_struct *directory, const struct smb_filename *name)
+static bool has_requested_deletion(const files_struct *fsp)
 {
-	unsigned long inode = 0;
-	files_struct *fsp;
-
-	if (!VALID_STAT(name->st)) {
-		return 0;
-	}
-	if (name->fsp != NULL && name->fsp->fsp_flags.is_fsa) {
-		return get_opened_inode(handle, name->fsp);
-	}
-	/* A rename within a directory passes no handle, so all handles of the file with that name must agree on a link. */
-	fsp = file_find_di_first(handle->conn->sconn, vfs_file_id_from_sbuf(handle->conn, &name->st), true);
-	for (; fsp != NULL; fsp = file_find_di_next(fsp, true)) {
-		if (!has_name(fsp, directory, name)) {
-			continue;
-		}
-		if (inode != 0 && inode != get_opened_inode(handle, fsp)) {
-			return name->st.st_ex_ino;
-		}
-		inode = get_opened_inode(handle, fsp);
-	}
-	return inode != 0 ? inode : name->st.st_ex_ino;
+	return fsp->fsp_flags.delete_on_close || fsp->fsp_flags.initial_delete_on_close;
 }
 
 /*
- * require_child has the rename or removal of name fail unless it still names the file that smbd has open.
+ * get_deleted_inode returns the inode that name must have, or 0 for any. The last handle of a file and a path performs the
+ * deletions of the others. Those never refer to a symbolic link, because of finish_link_deletion.
+ */
+static unsigned long get_deleted_inode(vfs_handle_struct *handle, const struct smb_filename *name)
+{
+	if (name->fsp == NULL || !name->fsp->fsp_flags.is_fsa) {
+		return VALID_STAT(name->st) ? name->st.st_ex_ino : 0;
+	}
+	get_handle_state(handle, name->fsp)->is_deletion_attempted = true;
+	return has_requested_deletion(name->fsp) ? get_opened_inode(handle, name->fsp) : name->fsp->file_id.inode;
+}
+
+/*
+ * require_child has the rename or removal of a name in directory fail unless it still names inode.
  * It returns a descriptor for end_requirement, or -1.
  */
-static int require_child(vfs_handle_struct *handle, files_struct *directory, const struct smb_filename *name)
+static int require_child(files_struct *directory, unsigned long inode)
 {
 	int descriptor = openat(fsp_get_pathref_fd(directory), ".", O_RDONLY | O_DIRECTORY), error = errno;
 
@@ -290,7 +286,7 @@ static int require_child(vfs_handle_struct *handle, files_struct *directory, con
 		unbecome_root();
 	}
 	errno = error;
-	if (descriptor >= 0 && ioctl(descriptor, ROAMFS_REQUIRE_CHILD, get_required_inode(handle, directory, name)) != 0) {
+	if (descriptor >= 0 && ioctl(descriptor, ROAMFS_REQUIRE_CHILD, inode) != 0) {
 		end_requirement(descriptor);
 		return -1;
 	}
@@ -301,7 +297,7 @@ static int require_child(vfs_handle_struct *handle, files_struct *directory, con
 static int roamfs_renameat(vfs_handle_struct *handle, files_struct *source_directory, const struct smb_filename *source,
 			   files_struct *target_directory, const struct smb_filename *target)
 {
-	int requirement = require_child(handle, source_directory, source), result;
+	int requirement = require_child(source_directory, split_inode), result;
 
 	if (requirement < 0) {
 		return -1;
@@ -314,7 +310,7 @@ static int roamfs_renameat(vfs_handle_struct *handle, files_struct *source_direc
 
 static int roamfs_unlinkat(vfs_handle_struct *handle, files_struct *directory, const struct smb_filename *name, int flags)
 {
-	int requirement = require_child(handle, directory, name), result;
+	int requirement = require_child(directory, get_deleted_inode(handle, name)), result;
 
 	if (requirement < 0) {
 		return -1;
@@ -322,6 +318,40 @@ static int roamfs_unlinkat(vfs_handle_struct *handle, files_struct *directory, c
 	result = SMB_VFS_NEXT_UNLINKAT(handle, directory, name, flags);
 	end_requirement(requirement);
 	return result;
+}
+
+/*
+ * finish_link_deletion precedes the close of the descriptor of fsp, which may be NULL. If smbd has left the deletion of its
+ * symbolic link to another handle, which may have been opened by another entry of that name, it deletes the link now.
+ */
+void finish_link_deletion(vfs_handle_struct *handle, files_struct *fsp)
+{
+	struct handle_state *state = fsp != NULL ? VFS_FETCH_FSP_EXTENSION(handle, fsp) : NULL;
+	const struct auth_session_info *user = handle->conn->session_info;
+	struct smb_filename *parent = NULL, *name;
+	struct share_mode_lock *record;
+	bool is_pending;
+	NTSTATUS status;
+
+	if (state == NULL || state->link_inode == 0 || state->is_deletion_attempted || !fsp->fsp_flags.closing || !has_requested_deletion(fsp) ||
+	    (record = get_existing_share_mode_lock(talloc_tos(), fsp->file_id)) == NULL) {
+		return;
+	}
+	is_pending = is_delete_on_close_set(record, fsp->name_hash);
+	reset_delete_on_close_lck(fsp, record);
+	TALLOC_FREE(record);
+	if (!is_pending) {
+		return;
+	}
+	SMB_ASSERT(push_sec_ctx());
+	set_sec_ctx(user->unix_token->uid, user->unix_token->gid, user->unix_token->ngroups, user->unix_token->groups, user->security_token);
+	if (!NT_STATUS_IS_OK(status = parent_pathref(talloc_tos(), handle->conn->cwd_fsp, fsp->fsp_name, &parent, &name))) {
+		state->close_error = map_errno_from_nt_status(status);
+	} else if (roamfs_unlinkat(handle, parent->fsp, name, 0) != 0) {
+		state->close_error = errno;
+	}
+	TALLOC_FREE(parent);
+	pop_sec_ctx();
 }
 
 /* get_descriptor_path sets path to a name of the file of fsp that no rename changes. If fsp has no descriptor, it sets errno. */
@@ -379,9 +409,14 @@ static NTSTATUS roamfs_create_file(vfs_handle_struct *handle, struct smb_request
 				   struct ea_list *extended_attributes, files_struct **result, int *action, const struct smb2_create_blobs *input_blobs,
 				   struct smb2_create_blobs *output_blobs)
 {
-	NTSTATUS status = SMB_VFS_NEXT_CREATE_FILE(handle, request, directory, name, access, sharing, disposition, options, attributes, oplock, lease,
-						   allocation_size, private_flags, security, extended_attributes, result, action, input_blobs, output_blobs);
+	NTSTATUS status;
 
+	/* To change the size through a handle without write access, smbd would reopen that handle, and close its descriptor. */
+	if (name->fsp != NULL && name->fsp->fsp_flags.is_fsa && access == SEC_FILE_WRITE_DATA) {
+		return NT_STATUS_ACCESS_DENIED;
+	}
+	status = SMB_VFS_NEXT_CREATE_FILE(handle, request, directory, name, access, sharing, disposition, options, attributes, oplock, lease,
+					  allocation_size, private_flags, security, extended_attributes, result, action, input_blobs, output_blobs);
 	if (NT_STATUS_IS_OK(status) && (*result)->fake_file_handle == NULL && !NT_STATUS_IS_OK(status = vfs_stat_fsp(*result))) {
 		close_file_free(request, result, ERROR_CLOSE);
 	}
@@ -401,6 +436,7 @@ static struct vfs_fn_pointers roamfs_functions = {
 	.readlinkat_fn = roamfs_readlinkat,
 	.realpath_fn = roamfs_realpath,
 	.fgetxattr_fn = roamfs_fgetxattr,
+	.parent_pathname_fn = roamfs_parent_pathname,
 	.renameat_fn = roamfs_renameat,
 	.unlinkat_fn = roamfs_unlinkat,
 	.linkat_fn = roamfs_linkat,

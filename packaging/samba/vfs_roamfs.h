@@ -7,6 +7,8 @@
 #include "smbd/smbd.h"
 #include "system/filesys.h"
 #include "lib/global_contexts.h"
+#include "locking/share_mode_lock.h"
+#include "auth.h"
 
 #include <sys/ioctl.h>
 
@@ -24,6 +26,8 @@ struct handle_state {
 	int close_error;
 	/* link_inode is the inode of the symbolic link by whose name the handle was opened, or 0. */
 	unsigned long link_inode;
+	/* is_deletion_attempted is true once the close has tried to remove the handle's name. */
+	bool is_deletion_attempted;
 	/* locks is a talloc array of the handle's byte-range locks, oldest first. */
 	struct lock_struct *locks;
 };
@@ -32,6 +36,7 @@ struct handle_state {
 /* is_parent_missing is true if the latest name that was not found, and that smbd then searches in another case, is that of a parent. */
 extern bool is_parent_missing;
 struct handle_state *get_handle_state(vfs_handle_struct *handle, files_struct *fsp);
+void finish_link_deletion(vfs_handle_struct *handle, files_struct *fsp);
 bool is_refusal(int error);
 void keep_valid(SMB_STRUCT_STAT *attributes);
 

@@ -1,0 +1,11 @@
+# Bug 745: an SMB lock of length 0 held at one server only
+
+**Found by** the independent tester of the clients (a model).
+
+**Cause.** Such a lock conflicts with a range that has bytes on both sides of it. `fcntl` has no empty range, so smbd takes no lock for it.
+
+**Fix.** The module locks the byte at that offset. It does so before smbd's table has the lock: taking it back out of a new table ended the connection.
+
+**Cost.** The lock also conflicts with another handle's empty lock there, with a range that starts there, and with accesses to that byte.
+
+**Test** (Linux 7.3.0-fc-v892): `clients/samba_zero_length_lock_is_local`.
