@@ -112,6 +112,9 @@ func (request *Request) SetDeadline(deadline time.Time, onLate func()) {
 	request.deadline, request.onLate = deadline, onLate
 }
 
+// GetServerContext returns a context that ends when Serve stops.
+func (request *Request) GetServerContext() context.Context { return request.worker.server.ctx }
+
 // Detach replaces the handler's result with that of wait, which runs on its own goroutine and must
 // not use request. Its context ends when the caller is interrupted or Serve stops.
 func (request *Request) Detach(wait func(context.Context) syscall.Errno) {

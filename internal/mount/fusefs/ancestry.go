@@ -20,7 +20,7 @@ func (fs *fileSystem) checkRenameAncestry(request request) error {
 	if request.Pid == 0 || fs.cache.HasValidAncestors(request.NodeId) || fs.refresher.isOwnRequest(request) || !isRenameCall(request.readSystemCall()) {
 		return nil
 	}
-	ancestors, sourceName := fs.cache.ListAncestors(request.NodeId), readRenameSource(procfs.Thread(request.Pid))
+	ancestors, sourceName := fs.cache.ListAncestors(request.NodeId), readFirstBaseName(procfs.Thread(request.Pid))
 	for index, ancestor := range slices.Backward(ancestors) {
 		if ancestor.Name != sourceName {
 			continue
@@ -49,11 +49,11 @@ func (fs *fileSystem) checkParent(request request, directory kernelcache.Ancesto
 	return syscall.ESTALE
 }
 
-// readRenameSource returns the last name in the first path of the rename in which thread waits, or "".
-func readRenameSource(thread procfs.Thread) string {
+// readFirstBaseName returns the last name in the first path of the rename or stat in which thread waits, or "".
+func readFirstBaseName(thread procfs.Thread) string {
 	call, err := thread.ReadSystemCall()
 	address := call.Arguments[0]
-	if call.Number == unix.SYS_RENAMEAT || call.Number == unix.SYS_RENAMEAT2 {
+	if slices.Contains([]int{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_NEWFSTATAT, unix.SYS_STATX}, call.Number) {
 		address = call.Arguments[1]
 	}
 	for path, pageSize := []byte(nil), uint64(os.Getpagesize()); err == nil && len(path) < unix.PathMax; {

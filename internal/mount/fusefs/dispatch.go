@@ -134,14 +134,11 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 		fs.cache.RecordCaller(request.getThread())
 	}
 	fs.checkSplitWriteEnd(request)
-	err := fs.checkRequestAccess(request)
-	if err == nil {
-		err = fs.checkLockOwner(request)
+	err := fs.serveChecked(request, operation.serve)
+	if volume.GetErrno(err) == syscall.EHOSTUNREACH && fs.isForeignJournalCheck(request) {
+		err = fs.awaitJournalCheck(request, func() error { return fs.serveChecked(request, operation.serve) })
 	}
-	if err == nil {
-		err = operation.serve(fs, request)
-	}
-	errno := volume.GetErrno(err)
+	errno := fs.journals.convertReadError(request, err)
 	if errno == syscall.EHOSTUNREACH && fs.internalNames.isRootSearch(request) {
 		return volume.GetErrno(fs.serveRootSearch(request))
 	}
@@ -152,6 +149,16 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 		fs.retries.recordRetry(message.Pid, "")
 	}
 	return errno
+}
+
+func (fs *fileSystem) serveChecked(request request, serve func(*fileSystem, request) error) error {
+	if err := fs.checkRequestAccess(request); err != nil {
+		return err
+	}
+	if err := fs.checkLockOwner(request); err != nil {
+		return err
+	}
+	return serve(fs, request)
 }
 
 // recordRefusal precedes the reply. It informs the checks for programs that take a refused path for a missing one.

@@ -4,7 +4,11 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"syscall"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
@@ -57,4 +61,17 @@ func (fs *fileSystem) listProtectingLocks(name kernelcache.Name) (locks []*share
 		}
 	}
 	return locks
+}
+
+// convertReadError is volume.GetErrno, except for a read under a lost SQLite lock. SQLite reports EIO as a corrupt database.
+func (checks *journalChecks) convertReadError(request request, err error) syscall.Errno {
+	if request.Opcode == fusedev.OpRead && volume.IsLockLost(err) {
+		input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request)
+		checks.mutex.RLock()
+		defer checks.mutex.RUnlock()
+		if checks.locks[request.id][input.LockOwner] != nil {
+			return syscall.ENOLCK
+		}
+	}
+	return volume.GetErrno(err)
 }

@@ -79,6 +79,21 @@ func (thread Thread) StatDescriptor(descriptor uint32) (status unix.Statx_t, err
 	return status, err
 }
 
+// IterateDescriptors yields each descriptor of thread with its path.
+func (thread Thread) IterateDescriptors(yield func(descriptor uint32, path string) bool) {
+	directory, err := thread.OpenFile("fd")
+	if err != nil {
+		return
+	}
+	defer directory.Close()
+	names, _ := directory.Readdirnames(0) // It fails only if thread has ended.
+	for _, descriptor := range parseNumbers(strings.Join(names, " ")) {
+		if target, err := os.Readlink(fmt.Sprint(directory.Name(), "/", descriptor)); err == nil && !yield(descriptor, target) {
+			return
+		}
+	}
+}
+
 // ReadDescriptor returns the open(2) flags of a descriptor of thread, and its position, which a read in progress has not advanced yet.
 func (thread Thread) ReadDescriptor(descriptor uint32) (position uint64, flags uint32, err error) {
 	content, err := thread.ReadFile("fdinfo/" + strconv.FormatUint(uint64(descriptor), 10))

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -96,6 +97,12 @@ func (status Status) getField(name string) string {
 
 // IsRunnable reports whether the thread has or waits for a processor.
 func (status Status) IsRunnable() bool { return strings.HasPrefix(status.getField("State"), "R") }
+
+// IsKilled reports whether the thread has a fatal signal, which the kernel turns into SIGKILL.
+func (status Status) IsKilled() bool {
+	pending, _ := strconv.ParseUint(status.getField("SigPnd"), 16, 64) // An empty status has no signal.
+	return pending&(1<<(syscall.SIGKILL-1)) != 0
+}
 
 // ParseNumbers returns the numbers in the field name.
 func (status Status) ParseNumbers(name string) []uint32 { return parseNumbers(status.getField(name)) }

@@ -74,6 +74,10 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 func (handle *Handle) waitForLock(ctx context.Context, lock *pb.Lock, waiter *lockWaiter) error {
 	table := handle.state.getLockTable()
 	table.mutex.Lock()
+	if ctx.Err() != nil && !waiter.isRestarted { // A restarted call makes its attempt, or frequent signals could starve it.
+		table.mutex.Unlock()
+		return session.NewInterruptError(ctx)
+	}
 	// The holder of a flock(2) lock does not queue: only a real conflict may cost it that lock.
 	mayQueue := !lock.IsFlock || table.holders[getLockOwner(lock)] == nil
 	err := handle.attemptAwaitedLock(ctx, lock, mayQueue, mayQueue)
@@ -154,6 +158,9 @@ func (handle *Handle) attemptLock(lock *pb.Lock, isBlocking, mayQueue bool) erro
 	}
 	return handle.volume.sendLock(handle.state, lock, handle, isBlocking)
 }
+
+// IsLockLost reports whether err is the failure of a call that has relied on a lost lock.
+func IsLockLost(err error) bool { return errors.Is(err, errLockLost) }
 
 func newUnlock(owner lockOwner) *pb.Lock {
 	return &pb.Lock{Owner: owner.id, IsFlock: owner.isFlock, End: math.MaxUint64}

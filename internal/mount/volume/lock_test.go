@@ -251,3 +251,13 @@ func TestCloseReportsDiscardedStores(t *testing.T) {
 	requireErrno(t, near.Close(t.Context()), syscall.ENOSPC)
 	requireErrno(t, handle.reportFailure(), syscall.ENOSPC)
 }
+
+func TestRequestThatIsInterruptedBehindAnotherIsNotSent(t *testing.T) {
+	_, near, _ := startTwoSites(t)
+	handle, lock := near.createFile(fragment.RootID, "lock", nil), newByteLock(1, 0, pb.LockType_LOCK_TYPE_SHARED)
+	requireErrno(t, handle.Sync(t.Context()), 0)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	requireErrno(t, handle.waitForLock(ended, lock, &lockWaiter{}), syscall.EINTR)
+	requireErrno(t, handle.waitForLock(ended, lock, &lockWaiter{isRestarted: true}), 0)
+}

@@ -4,12 +4,14 @@ The main database and the super-journal are in a directory of vancouver, and the
 before the writer at tokyo removes the super-journal. SQLite takes the refused stat of that file for its absence, which means "committed",
 and deletes the attached database's journal without a rollback. The VFS hook only times the cut.
 With --truncate, journals are truncated. With --reverse, the owners are exchanged, so the refused stat is that of the attached database's journal.
-With --local, the attached database is on a local disk.
+With --local, the database that tokyo would own is on a local disk. That stat then waits, so the link heals after CUT_SECONDS, and other calls must not wait.
+With --timed, the transaction must also end within 5 s for each of its two refusals. With --untraceable, the mount cannot see the caller.
 Control: both directories are owned by vancouver.
 """
 from sqlite_common import *
 
 JOURNAL_MODE = "truncate" if "--truncate" in sys.argv else "delete"
+CUT_SECONDS = 15
 
 
 def check_sqlite(cluster):
@@ -17,21 +19,34 @@ def check_sqlite(cluster):
     owners = {"queue": "vancouver", "done": "vancouver" if IS_CONTROL else "tokyo"}
     if "--reverse" in sys.argv:
         owners = dict(zip(owners, reversed(owners.values())))
-    paths = [cluster.get_path("tokyo-1", cluster.create_file(name, b"", owner)) for name, owner in owners.items()]
+    mount = cluster.mount_in_pid_namespace("tokyo") if "--untraceable" in sys.argv else "tokyo-1"
+    paths = [cluster.get_path(mount, cluster.create_file(name, b"", owner)) for name, owner in owners.items()]
     if "--local" in sys.argv:
-        paths[1] = f"{cluster.directory}/done.db"
+        paths["--reverse" not in sys.argv] = f"{cluster.directory}/local.db"
     assert run_statements(paths[0], "create table frames(number)") == []
     assert run_statements(paths[1], "create table frames(number)", "insert into frames values (1)") == []
 
-    is_cut = False
+    is_cut, start_time = False, 0
+
+    def heal_after_other_calls():
+        for path in paths[0], f"{paths[0]}-journal", *super_journals:
+            result = subprocess.run(["timeout", "5", "stat", path], capture_output=True)
+            report_result(result.returncode != 124, "exit status of another process's stat", result.returncode, "no timeout")
+        cluster.heal_link()
+
+    super_journals, healer = [], threading.Timer(CUT_SECONDS, heal_after_other_calls)
 
     @UNLINK_TYPE
     def cut_and_unlink(journal_path):
-        nonlocal is_cut
+        nonlocal is_cut, start_time
         if b"-mj" in journal_path and not is_cut:
             is_cut = True
             cluster.cut_link()
             time.sleep(6)
+            start_time = time.monotonic()
+            super_journals.append(journal_path)
+            if "--local" in sys.argv:
+                healer.start()
             if "--reverse" in sys.argv:  # The commit fails before it removes the super-journal, as if the last fsync had been refused.
                 return libc.close(-1)
         return libc.unlink(journal_path)
@@ -40,6 +55,11 @@ def check_sqlite(cluster):
     print("transaction:", run_statements(paths[0], f"attach '{paths[1]}' as done", f"pragma journal_mode={JOURNAL_MODE}", "begin",
                                          "insert into main.frames select * from done.frames", "delete from done.frames", "commit") or "committed")
     set_unlink_hook(None)
+    if "--timed" in sys.argv:
+        seconds = round(time.monotonic() - start_time)
+        report_result(seconds <= 10, "seconds of the refused removal and the rollback", seconds, "at most 10")
+    if healer.is_alive():
+        healer.join()
     print("attached database in the cut:", run_statements(paths[1], "select * from frames"))
     cluster.heal_link()
     time.sleep(5)
