@@ -6,7 +6,7 @@
 a reflog, `worktrees`, a work tree's `gitdir` and its `.git`. A refused ref file lost its commit too. An error for `packed-refs` is fatal.
 
 **Fix** (`fusefs/gitprune.go`). Each Git process first opens `HEAD` and `config`, which records it as a user of that directory. A refusal marks the repositories of the process and of its parent,
-because `repack` removes what its child `pack-objects` has left out. A marked process cannot remove objects, packs or a work tree's metadata there, or replace `shallow` or the reflog of `HEAD`.
+because `repack` removes what its child `pack-objects` has left out. A marked process cannot remove objects, packs or a work tree's metadata there, or replace the reflog of `HEAD`.
 The mark outlasts the heal and ends with the process. smbd and the callers outside the mount's PID namespace never end, so a mark also ends when its process begins a new `git gc` or removes the repository.
 
 **Rejected.**
@@ -20,6 +20,9 @@ The mark outlasts the heal and ends with the process. smbd and the callers outsi
 | Use the record of [411](bug-411-sqlite-refused-journal.md) | That belongs to a thread and ends at its next write. Git writes a pack in between. The two share only `recordRefusal`. |
 
 **What failed first.** With `--container`, nothing was pruned after the heal. A work tree's metadata has its own `HEAD`, whose mark no `gc` ended, and the resulting error counted as a new refusal.
+
+The first fix also refused the rename to `shallow`. The independent tester of this fix (a model) found that `git fetch --depth` ignores that error, and corrupts its clone (`guards/git_shallow_fetch_corrupts_clone`).
+The mount now refuses `shallow.lock`, which is fatal, and only to `git prune` or during a `gc`.
 
 **Limits.** The mount cannot refuse a removal in another file system, as of a local repository's metadata for a work tree in the mount; Git has `worktree lock` for that. Where callers share one identity,
 a `git gc` that starts during another `git prune` or `git repack` of that repository ends its mark. The mount cannot know what other programs conclude from an error that they ignore.

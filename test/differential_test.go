@@ -238,14 +238,18 @@ func listLocalOutcomes(t *testing.T, serial, concurrent []userCall) (outcomes []
 
 func TestCallsMatchALocalDisk(t *testing.T) { compareWithLocalDisk(t, drawScenario) }
 
-func TestPathCallsMatchALocalDisk(t *testing.T) { compareWithLocalDisk(t, drawPathScenario) }
+// The additional seeds make a symbolic and a hard link onto a directory that the other mount has just moved.
+func TestPathCallsMatchALocalDisk(t *testing.T) { compareWithLocalDisk(t, drawPathScenario, 305, 403) }
 
-func compareWithLocalDisk(t *testing.T, drawCalls func(seed uint64) (serial, concurrent []userCall)) {
+func compareWithLocalDisk(t *testing.T, drawCalls func(seed uint64) (serial, concurrent []userCall), seeds ...uint64) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can act as other users")
 	}
 	cluster := startNearbySites(t)
 	for seed := range *differentialSeedCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			cluster.ResetHangTimeout()
 			serial, concurrent := drawCalls(seed)

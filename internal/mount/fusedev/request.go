@@ -113,7 +113,7 @@ func (request *Request) SetDeadline(deadline time.Time, onLate func()) {
 }
 
 // GetServerContext returns a context that ends when Serve stops.
-func (request *Request) GetServerContext() context.Context { return request.worker.server.ctx }
+func (request *Request) GetServerContext() context.Context { return request.worker.ctx }
 
 // Detach replaces the handler's result with that of wait, which runs on its own goroutine and must
 // not use request. Its context ends when the caller is interrupted or Serve stops.

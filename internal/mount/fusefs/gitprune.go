@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"regexp"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -21,8 +22,8 @@ const maxPrunedDepth = 4
 // The patterns match the paths, relative to a repository, that pruning removes and that it replaces. A commit does neither.
 var (
 	prunedByRemoval = regexp.MustCompile(`^((lfs/)?objects/([0-9a-f]{2}/){1,2}[0-9a-f]{38,64}|` +
-		`objects/pack/[^./]+\.(pack|idx|rev|bitmap|promisor|mtimes)|worktrees/[^/]+/(HEAD|index|gitdir|commondir)|shallow)$`)
-	prunedByRename = regexp.MustCompile(`^((worktrees/[^/]+/)?logs/HEAD|shallow)$`)
+		`objects/pack/[^./]+\.(pack|idx|rev|bitmap|promisor|mtimes)|worktrees/[^/]+/(HEAD|index|gitdir|commondir))$`)
+	prunedByRename = regexp.MustCompile(`^(worktrees/[^/]+/)?logs/HEAD$`)
 )
 
 var errReferencesUnknown = fmt.Errorf("a request was refused since the process has opened this Git repository: %w", syscall.EHOSTUNREACH)
@@ -95,7 +96,7 @@ func (users *repositoryUsers) recordRefusal(thread uint32) {
 
 // checkRepositoryRemoval takes the UNLINK of name. The removal of a whole repository begins with HEAD, since listings are sorted.
 func (fs *fileSystem) checkRepositoryRemoval(request request, name kernelcache.Name) error {
-	if err := fs.checkPruning(request, name, prunedByRemoval); err != nil {
+	if err := fs.checkPruning(request, fs.findRepository(name, prunedByRemoval)); err != nil {
 		return err
 	}
 	if isRepositoryFile(name.Name) {
@@ -110,7 +111,20 @@ func (fs *fileSystem) checkRepositoryRename(request request, target kernelcache.
 	if target.Name == "gc.pid" {
 		fs.clearRepositoryRefusal(request, target.DirectoryNodeID)
 	}
-	return fs.checkPruning(request, target, prunedByRename)
+	return fs.checkPruning(request, fs.findRepository(target, prunedByRename))
+}
+
+// checkRepositoryCreate takes the CREATE of name. "git prune" would drop the boundaries of unreachable branches from "shallow".
+// "git fetch" replaces that file too, and ignores a failed rename, but not a failed lock.
+func (fs *fileSystem) checkRepositoryCreate(request request, name string) error {
+	if name != "shallow.lock" {
+		return nil
+	}
+	arguments, _ := procfs.Thread(request.Pid).ReadFile("cmdline") // Without them, only "git gc" is recognised.
+	if !strings.Contains(arguments, "\x00prune\x00") && fs.cache.GetDentryNodeID(request.getKernelName("gc.pid")) == 0 {
+		return nil
+	}
+	return fs.checkPruning(request, request.id)
 }
 
 func (fs *fileSystem) clearRepositoryRefusal(request request, nodeID uint64) {
@@ -130,9 +144,9 @@ func (users *repositoryUsers) useRefusals(thread uint32, use func(isRefused map[
 	use(users.isRefused[user])
 }
 
-// checkPruning fails if pattern matches the path of name in a repository for which the caller has a refusal.
-func (fs *fileSystem) checkPruning(request request, name kernelcache.Name, pattern *regexp.Regexp) (err error) {
-	if repository := fs.findRepository(name, pattern); repository != 0 {
+// checkPruning fails if the caller has a refusal for repository, which may be 0.
+func (fs *fileSystem) checkPruning(request request, repository uint64) (err error) {
+	if repository != 0 {
 		fs.repositories.useRefusals(request.Pid, func(isRefused map[uint64]bool) {
 			if isRefused[repository] {
 				err = errReferencesUnknown

@@ -36,15 +36,17 @@ func TestGitCannotPruneAfterRefusal(t *testing.T) {
 		"removal of the repository":     {[]func(){open, refuse, removeHead}, nil},
 	} {
 		mount = startMount(t)
-		for _, file := range []string{"HEAD", "shallow", "shallow.lock", "gc.pid.lock", "index.lock"} {
+		for _, file := range []string{"HEAD", "gc.pid.lock", "index.lock"} {
 			mount.addFile(file, "content")
 		}
 		for _, step := range test.steps {
 			step()
 		}
 		checkError(t, replace("index"))
-		if renameErr, unlinkErr := replace("shallow"), unix.Unlink(mount.getPath("shallow")); !errors.Is(renameErr, test.expected) || !errors.Is(unlinkErr, test.expected) {
-			t.Errorf("%s: the rename to shallow returned %v and its removal %v, expected %v", name, renameErr, unlinkErr, test.expected)
+		mount.writeRemotely("gc.pid", "content")
+		mount.expectContent("gc.pid", "content")
+		if err := os.WriteFile(mount.getPath("shallow.lock"), nil, 0o644); !errors.Is(err, test.expected) {
+			t.Errorf("%s: the creation of shallow.lock returned %v, expected %v", name, err, test.expected)
 		}
 	}
 }

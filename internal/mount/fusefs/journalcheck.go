@@ -65,15 +65,20 @@ func newJournalChecks() *journalChecks {
 
 // recordLockResult takes each request to set or release a lock, with its result.
 func (fs *fileSystem) recordLockResult(request request, lock *pb.Lock, err error) {
+	input, _ := fusedev.ParseInput[fuse.LkIn](request.Request)
+	hasSharedRange := lock.Start == sqliteSharedStart && lock.End == sqliteSharedEnd
 	switch {
 	case fragment.IsSealed(request.id), lock.IsFlock || lock.Start > sqliteSharedStart || lock.End < sqliteSharedEnd:
 	case lock.Type == pb.LockType_LOCK_TYPE_UNLOCK:
 		fs.journals.removeLock(request.id, lock.Owner)
-	case err == nil && lock.Type == pb.LockType_LOCK_TYPE_SHARED && lock.Start == sqliteSharedStart && lock.End == sqliteSharedEnd:
-		if input, _ := fusedev.ParseInput[fuse.LkIn](request.Request); fs.journals.addLock(request, lock, fs.getHandle(input.Fh)) {
+	case err == nil && lock.Type == pb.LockType_LOCK_TYPE_SHARED && hasSharedRange:
+		if fs.journals.addLock(request, lock, fs.getHandle(input.Fh)) {
 			fs.cache.ExpireAttributes(request.NodeId)
 		}
 	case err == nil && lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE:
+		if hasSharedRange && !fs.journals.hasLock(request.id, lock.Owner) && fs.journals.addLock(request, lock, fs.getHandle(input.Fh)) {
+			fs.cache.ExpireAttributes(request.NodeId) // The VFS unix-excl takes no shared lock first.
+		}
 		fs.journals.recordUpgrade(request, lock.Owner)
 	}
 }
@@ -96,6 +101,12 @@ func (checks *journalChecks) addLock(request request, lock *pb.Lock, handle Hand
 		handle: handle, owner: lock.Owner, thread: request.Pid, process: lock.Pid, eventNumber: checks.eventCount.Add(1),
 	}
 	return true
+}
+
+func (checks *journalChecks) hasLock(file, owner uint64) bool {
+	checks.mutex.RLock()
+	defer checks.mutex.RUnlock()
+	return checks.locks[file][owner] != nil
 }
 
 func (checks *journalChecks) removeLock(file, owner uint64) {

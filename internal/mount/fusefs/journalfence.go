@@ -66,10 +66,7 @@ func (fs *fileSystem) listProtectingLocks(name kernelcache.Name) (locks []*share
 // convertReadError is volume.GetErrno, except for a read under a lost SQLite lock. SQLite reports EIO as a corrupt database.
 func (checks *journalChecks) convertReadError(request request, err error) syscall.Errno {
 	if request.Opcode == fusedev.OpRead && volume.IsLockLost(err) {
-		input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request)
-		checks.mutex.RLock()
-		defer checks.mutex.RUnlock()
-		if checks.locks[request.id][input.LockOwner] != nil {
+		if input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request); checks.hasLock(request.id, input.LockOwner) {
 			return syscall.ENOLCK
 		}
 	}

@@ -108,6 +108,9 @@ func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, 
 
 func (fs *fileSystem) createFile(request request) error {
 	input, name, _ := parseName[fuse.CreateIn](request)
+	if err := fs.checkRepositoryCreate(request, name.Name); err != nil {
+		return err
+	}
 	if err := fs.beginMutation(request, name); err != nil {
 		return err
 	}

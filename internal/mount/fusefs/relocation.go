@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -93,11 +94,19 @@ func (fs *fileSystem) relocateDirectory(request request, child *volume.Attribute
 		<-call.done
 		fs.followCurrentName(nodeID) // No lookup may be about to replace the temporary name.
 	}()
-	if systemCall := request.readSystemCall(); isRenameCall(systemCall) || hasCallNumber(systemCall, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, mkdirCallNumber, rmdirCallNumber) {
+	if systemCall := request.readSystemCall(); isRenameCall(systemCall) || isLinkOrNodeCall(systemCall) ||
+		hasCallNumber(systemCall, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, mkdirCallNumber, rmdirCallNumber) {
 		return errPlaceholder
 	}
 	fs.delayRepetition(request, call.done)
 	return syscall.ESTALE
+}
+
+// isLinkOrNodeCall takes the result of readSystemCall. Like mkdir(2), these calls do not repeat the lookup of their new name after ESTALE.
+func isLinkOrNodeCall(call string) bool {
+	const linkCallNumber, symlinkCallNumber, mknodCallNumber = 86, 88, 133
+	return hasCallNumber(call, unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_MKNODAT, unix.SYS_BIND) ||
+		runtime.GOARCH == "amd64" && hasCallNumber(call, linkCallNumber, symlinkCallNumber, mknodCallNumber)
 }
 
 // mayBeRepetition reports whether the call of request, a LOOKUP that has found the directory nodeID, may have got ESTALE before.

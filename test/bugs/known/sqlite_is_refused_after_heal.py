@@ -18,13 +18,14 @@ def check_sqlite(cluster):
         cache.close()
 
     @UNLINK_TYPE
-    def cut_and_unlink(journal_path):
+    def unlink_and_cut(journal_path):
+        result = libc.unlink(journal_path)  # The removal of a super-journal requires the locks on both databases.
         if b"-mj" in journal_path:
             cluster.cut_link()
             time.sleep(6)
-        return libc.unlink(journal_path)
+        return result
 
-    set_unlink_hook(cut_and_unlink)
+    set_unlink_hook(unlink_and_cut)
     print("transaction:", run_statements(main_path, f"attach '{attached_path}' as done", "begin", "insert into main.frames values (1)",
                                          "insert into done.frames values (1)", "commit") or "committed")
     set_unlink_hook(None)
