@@ -87,6 +87,9 @@ func (users *repositoryUsers) recordRefusal(thread uint32) {
 	}
 	users.mutex.Lock()
 	defer users.mutex.Unlock()
+	if len(users.isRefused[refused[0]]) == 0 { // It has read no ref yet, so its parent relies on none.
+		return
+	}
 	for _, user := range refused {
 		for repository := range users.isRefused[user] {
 			users.isRefused[user][repository] = true

@@ -16,8 +16,11 @@ func TestGitCannotPruneAfterRefusal(t *testing.T) {
 	var mount *testMount
 	open := func() { mount.expectContent("HEAD", "content") }
 	refuse := func() { _, _ = os.Stat(mount.getPath(refusedName)) }
-	refuseChild := func() { _ = exec.Command("stat", mount.getPath(refusedName)).Run() }
-	refuseGrandchild := func() { checkError(t, exec.Command("sh", "-c", `stat "$0"; true`, mount.getPath(refusedName)).Run()) }
+	refuseChild := func() { _ = exec.Command("cat", mount.getPath("HEAD"), mount.getPath(refusedName)).Run() }
+	refuseStartingChild := func() { _ = exec.Command("stat", mount.getPath(refusedName)).Run() }
+	refuseGrandchild := func() {
+		checkError(t, exec.Command("sh", "-c", `cat "$0" "$1"; true`, mount.getPath("HEAD"), mount.getPath(refusedName)).Run())
+	}
 	replace := func(name string) error { return unix.Rename(mount.getPath(name+".lock"), mount.getPath(name)) }
 	beginCollection := func() { checkError(t, replace("gc.pid")) }
 	beginOtherCollection := func() { checkError(t, exec.Command("mv", mount.getPath("gc.pid.lock"), mount.getPath("gc.pid")).Run()) }
@@ -31,6 +34,7 @@ func TestGitCannotPruneAfterRefusal(t *testing.T) {
 		"refusal in a collection":       {[]func(){open, beginCollection, refuse}, syscall.EHOSTUNREACH},
 		"collection of another process": {[]func(){open, refuse, beginOtherCollection}, syscall.EHOSTUNREACH},
 		"refusal of another process":    {[]func(){open, refuseGrandchild}, nil},
+		"refusal before a child's open": {[]func(){open, refuseStartingChild}, nil},
 		"refusal before the open":       {[]func(){refuse, open}, nil},
 		"refusal before a collection":   {[]func(){open, refuse, beginCollection}, nil},
 		"removal of the repository":     {[]func(){open, refuse, removeHead}, nil},

@@ -142,6 +142,8 @@ func TestStoresUnderAFencedLeaseAreAppliedUnlessAnotherMountHasWritten(t *testin
 func TestStoresUnderAReleasedLockDoNotOutliveAFence(t *testing.T) {
 	const exclusive = pb.LockType_LOCK_TYPE_EXCLUSIVE
 	cluster, near, far := startTwoSites(t)
+	// The owner's request for the lease can arrive after the heal.
+	far.config.WriteBackPages = func(_ uint64, stopFills func()) error { stopFills(); return nil }
 	ctx, handle := t.Context(), far.createDirtyFile(cluster, "file", []byte("old"))
 	file := handle.GetFile()
 	requireErrno(t, errors.Join(handle.Sync(ctx), handle.SetLock(ctx, newByteLock(1, 0, exclusive), false), far.AcquireWriteLease(ctx, file)), 0)
