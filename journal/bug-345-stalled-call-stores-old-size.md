@@ -16,7 +16,7 @@
 |---|---|
 | The mount takes the lock | It needs no `/proc`, and works for a thread that never sleeps. |
 | A later request under that lock | That request can keep the lock while it waits for a lease. |
-| The thread sleeps interruptibly, opens the file or has exited | The next holder of the lock can wait for the READ before it sends a request. |
+| The thread sleeps interruptibly, opens the file, faults on it or has exited | The next holder of the lock can wait for the READ before it sends a request. |
 
 A size at or above the marker damages no page, so it only has to be stored before the mount lowers the size. Any sleep of the thread shows that, or 100 µs of its processor time. Without `/proc`, only the lock does.
 A first version failed the READ if that took 250 ms. With a mount in a PID namespace, 26 of 983 page faults then failed without any stall, against 0 of 1,997 before: a `pwrite` had the lock and waited for the page.
@@ -24,7 +24,10 @@ That READ now succeeds, and its page is dropped if the marker arrives later. Suc
 
 For a lower size, a READ waits while the thread has no processor. Otherwise it fails after 250 ms, since the call may be waiting for its page. No timeout lets it succeed.
 
-**Cost.** After such a stall, a page fault can get `SIGBUS`: 1 of the script's 3 did. A recall after a change of attributes reads `/proc` once, and may take the lock. In return, `chmod` and `link` of an uncontended file drop no pages, which ends [340](bug-340-append-after-own-chmod.md).
+**Cost.** After such a stall, a page fault can get `SIGBUS`: 1 of the script's 3 did. Such a call on a file that has had pages makes the mount take the lock once. In return, `chmod` and `link` of an uncontended file drop no pages, which ends [340](bug-340-append-after-own-chmod.md).
+
+Each proof is needed in plain use. In a load of appends, `pwrite`, `chmod`, `utime` and page faults on 8 files, 5 faults failed in 70 s while the lock was taken only at the recall, against 1 before this fix (336).
+It is now taken right after the call. In three runs of 40 s, none failed for visible threads, and 2 on a mount in a PID namespace.
 
 **Rejected.** Delaying the recall until the call has ended: the lease ends after 3 s in any case. A wrong guess was that the commit of `O_SYNC` exposes the padding without a stall; one attempt did not show it.
 

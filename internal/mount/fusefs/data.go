@@ -43,6 +43,7 @@ func (fs *fileSystem) readFile(request request) error {
 	if fragment.IsSealed(request.id) {
 		err = handle.ReadVector(uninterruptible, buffer, input.Offset, request.Request)
 	} else {
+		fs.cache.EndCallsOfThread(request.id, request.Pid, request.Unique)
 		var length int
 		offset := input.Offset // The request's buffer is reused after the reply.
 		prefetch := func() { _, _, _ = handle.Read(uninterruptible, make([]byte, fusedev.MaxTransferSize), offset) }

@@ -50,7 +50,7 @@ func TestImposedSizeIsTheMarkerIfTheKernelIsLikelyToHaveAnotherSize(t *testing.T
 			file.fillFirstPage(t, func() {})
 			file.cache.updateNode(file.id, test.updateNode)
 			attributes, dropCount := file.buildAttributes(), file.dropCount.Load()
-			file.cache.PrepareImposedSize(&attributes, new(LockedCall))
+			file.cache.PrepareImposedSize(&attributes, &LockedCall{thread: 1})
 			if isDropped := file.dropCount.Load() > dropCount; attributes.Size != test.expected || isDropped != (test.expected == SizeMarker) {
 				t.Errorf("the reply has size %d with isDropped %t, expected %d, and a drop only for the marker", attributes.Size, isDropped, test.expected)
 			}
@@ -68,6 +68,11 @@ func TestImposedMarkerFollowsAWaitingFill(t *testing.T) {
 			t.Errorf("the reply delayed the lookups of an unfinished READ after %v, expected at least %v", delay, fillTimeout)
 		}
 	})
+}
+
+func (file *leasedFile) UseInode(_ uint64, _ func() bool, use func(func() (uint64, error))) error {
+	use(func() (uint64, error) { return file.size.Load(), nil })
+	return nil
 }
 
 func (*leasedFile) RaiseSize(uint64, uint64) error { return nil }

@@ -40,16 +40,30 @@ func (cache *Cache) BeginLockedCall(file uint64, thread uint32, request uint64) 
 func (call *LockedCall) RecordReply() { call.isReplied.Store(true) }
 
 // EndLockedCalls records that the kernel has sent the request with the unique ID request under the lock of file.
-// An asynchronous request that the kernel has held back gets its ID without the lock.
 func (cache *Cache) EndLockedCalls(file, request uint64, mayBeAsynchronous bool) {
-	isEarlier := func(call *LockedCall) bool {
-		return call.request < request && (!mayBeAsynchronous || !call.mayHaveBacklog())
-	}
+	cache.endCalls(file, func(call *LockedCall) bool { return call.isBefore(request, mayBeAsynchronous) })
+}
+
+// EndCallsOfThread records that thread has sent the READ of file with the unique ID request.
+func (cache *Cache) EndCallsOfThread(file uint64, thread uint32, request uint64) {
+	cache.endCalls(file, func(call *LockedCall) bool {
+		return thread != 0 && call.thread == procfs.Thread(thread) && call.isBefore(request, true)
+	})
+}
+
+// isBefore reports whether the kernel has created request after that of call. One that it has held back gets its ID later.
+func (call *LockedCall) isBefore(request uint64, mayBeAsynchronous bool) bool {
+	return call.request < request && (!mayBeAsynchronous || !call.mayHaveBacklog())
+}
+
+func (cache *Cache) endCalls(file uint64, isEarlier func(*LockedCall) bool) {
 	cache.updateNode(file, func(node *node) {
 		size := &node.pages.size
 		if size.imposed != nil && isEarlier(size.imposed.call) {
-			size.recordLateStore()
-			size.imposed = nil
+			size.imposed.call.hasEnded.Store(true)
+			if size.recordLateStore(); node.pages.revocationCount == 0 { // Otherwise it may just have replaced the marker.
+				size.imposed = nil
+			}
 		}
 		for _, imposed := range size.outdated {
 			if isEarlier(imposed.call) {
@@ -132,6 +146,14 @@ func (size *sizeState) newImposedSize(call *LockedCall, value uint64) *imposedSi
 	return &imposedSize{call, value, min(value, size.lowerBound)}
 }
 
+// setImposedSize requires the stripe's lock. imposed may be nil. If file has had pages, the wait for the call's end begins
+// at once, since a later holder of the lock can be waiting for a READ.
+func (cache *Cache) setImposedSize(file uint64, pages *pageState, imposed *imposedSize) {
+	if pages.size.imposed = imposed; imposed != nil && pages.hasHadFills() {
+		go cache.waitForEnd(file, imposed.call)
+	}
+}
+
 // recordLateStore records that the kernel may have stored size.imposed after any later size.
 func (size *sizeState) recordLateStore() {
 	if size.lowerBound = min(size.lowerBound, size.imposed.size); size.imposed.size > size.announced {
@@ -184,14 +206,22 @@ func (cache *Cache) replaceOutdatedSize(file uint64, imposed *imposedSize) {
 		case <-time.After(settleDuration):
 		}
 	}
-	if !isReplaced {
-		cache.revokeFile(file)
-	}
+	defer cache.updateNode(file, func(node *node) { node.openCount-- })
+	// The revocation can wait for a lookup, and that for a READ. So it takes over the exclusion of the READ requests.
 	cache.updateNode(file, func(node *node) {
 		size := &node.pages.size
 		size.outdated, size.lowerBound = slices.DeleteFunc(size.outdated, func(other *imposedSize) bool { return other == imposed }), min(size.lowerBound, imposed.size)
-		node.openCount--
+		if !isReplaced {
+			node.pages.revocationCount++
+			for _, current := range node.pages.fills {
+				current.isCovered = false
+			}
+		}
 	})
+	if !isReplaced {
+		cache.revokeFile(file)
+		cache.updateNode(file, func(node *node) { node.pages.revocationCount-- })
+	}
 }
 
 // findConflictingCall returns a call whose outdated size could zero some of filled or expose its padding, or nil.

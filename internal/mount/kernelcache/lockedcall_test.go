@@ -86,6 +86,7 @@ func TestLateMarkerOfAnUnknownThreadDropsThePaddedPage(t *testing.T) {
 	write.Finish(99, 1)
 	write.Call.RecordReply()
 	file.fillFirstPage(t, func() {})
+	file.cache.waitWhile(file.id, time.Minute, func(pages *pageState) bool { return pages.size.pendingLookupCount > 0 })
 	file.kernelSize.Store(SizeMarker + 1)
 	close(file.unlocked)
 	var hasLastPage bool

@@ -3,6 +3,7 @@ package kernelcache
 import (
 	"maps"
 	"math"
+	"slices"
 	"syscall"
 	"time"
 
@@ -208,7 +209,7 @@ func (cache *Cache) PrepareImposedSize(attributes *volume.Attributes, call *Lock
 		invalidationCount := cache.invalidationCount.Load()
 		attributes.Size = cache.keepKernelSize(file, call, resultSize)
 		var needsMarker bool
-		cache.updateNode(file, func(node *node) { needsMarker = node.needsMarkerInReply() })
+		cache.updateNode(file, func(node *node) { needsMarker = node.needsMarkerInReply(call) })
 		if needsMarker && attributes.Size < SizeMarker {
 			cache.revokeFile(file)
 		} else if delay := cache.GetChangeDelay(attributes); delay > 0 {
@@ -225,17 +226,22 @@ func (cache *Cache) admitImposedSize(file uint64, call *LockedCall, value, inval
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		if isOutdated = pages.userCount > 0 && (pages.recallCount > invalidationCount || value < pages.size.announced); !isOutdated {
-			pages.size.imposed = pages.size.newImposedSize(call, value)
+			cache.setImposedSize(file, pages, pages.size.newImposedSize(call, value))
 		}
 	})
 	return !isOutdated
 }
 
 // needsMarkerInReply reports whether the true size is likely to differ from the kernel's when it is stored, so that a READ would have to fail.
-// An append would take the marker as its position, so with an appender an uncertain size does not count.
-func (file *node) needsMarkerInReply() bool {
+// An append would take the marker as its position, so with an appender an uncertain size or an unknown thread does not count.
+func (file *node) needsMarkerInReply(call *LockedCall) bool {
 	pages := &file.pages
-	return pages.hasHadFills() && (getNow() < file.contendedUntil || pages.size.isUncertain() && pages.restoration.appenderCount == 0)
+	isUnverifiable := pages.size.isUncertain() || call.thread == 0 && pages.storerCount > 0
+	return pages.hasHadFills() && (pages.hasWaitingFills() || getNow() < file.contendedUntil || isUnverifiable && pages.restoration.appenderCount == 0)
+}
+
+func (pages *pageState) hasWaitingFills() bool {
+	return slices.ContainsFunc(pages.fills, func(current *fill) bool { return current.waitingSince != 0 })
 }
 
 func (pages *pageState) hasHadFills() bool {

@@ -19,8 +19,7 @@ func (pages *pageState) hasWaitingReaders() bool {
 	if pages.lacksWriteLease() { // They are queued behind the writer that would wait for them.
 		return false
 	}
-	if slices.ContainsFunc(pages.fills, func(current *fill) bool { return current.waitingSince != 0 }) ||
-		slices.ContainsFunc(pages.sizeRequests, func(request *sizeRequest) bool { return request.hasWriteLease }) {
+	if pages.hasWaitingFills() || slices.ContainsFunc(pages.sizeRequests, func(request *sizeRequest) bool { return request.hasWriteLease }) {
 		return true
 	}
 	return pages.priorityUntil != 0 && getNow() < pages.priorityUntil && (len(pages.fills) > 0 || getNow() < pages.filledAt.addDuration(maxFillGap))

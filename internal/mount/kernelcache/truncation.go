@@ -252,7 +252,7 @@ func (cache *Cache) markIfContended(file uint64, imposed *imposedSize) (marker u
 		isInUse := len(pages.fills) > 0 || pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)
 		isMarked = pages.userCount > 0 && (pages.expiry == 0 || lacksWriteLease || isInUse && getNow() < node.contendedUntil)
 		if pages.size.isResizePending = !isMarked; !isMarked {
-			pages.size.imposed = imposed
+			cache.setImposedSize(file, pages, imposed)
 		}
 		pages.size.resizeCount++
 	})
@@ -272,7 +272,7 @@ func (cache *Cache) markIfContended(file uint64, imposed *imposedSize) (marker u
 	cache.updateNode(file, func(node *node) {
 		marker = node.pages.size.marker
 		if isMarked = isMarked && node.pages.userCount > 0 && marker >= SizeMarker; !isMarked {
-			node.pages.size.imposed = imposed
+			cache.setImposedSize(file, &node.pages, imposed)
 		}
 	})
 	return marker, isMarked
