@@ -23,6 +23,7 @@ The mark outlasts the heal and ends with the process. smbd and the callers outsi
 
 The first fix also refused the rename to `shallow`. The independent tester of this fix (a model) found that `git fetch --depth` ignores that error, and corrupts its clone (`guards/git_shallow_fetch_corrupts_clone`).
 The mount now refuses `shallow.lock`, which is fatal, and only to `git prune` or during a `gc`. A child's refusal before its first open, as in a search for libraries, no longer counts.
+That tester also found that a refusal during `rm -r` marked a repository again after its `HEAD` was gone (`guards/removed_repository_stays_after_heal`).
 
 **Limits.** The mount cannot refuse a removal in another file system, as of a local repository's metadata for a work tree in the mount; Git has `worktree lock` for that. Where callers share one identity,
 a `git gc` that starts during another `git prune` or `git repack` of that repository ends its mark. The mount cannot know what other programs conclude from an error that they ignore.

@@ -103,7 +103,7 @@ func (fs *fileSystem) checkRepositoryRemoval(request request, name kernelcache.N
 		return err
 	}
 	if isRepositoryFile(name.Name) {
-		fs.clearRepositoryRefusal(request, name.DirectoryNodeID)
+		fs.repositories.useRefusals(request.Pid, func(isRefused map[uint64]bool) { delete(isRefused, fs.cache.GetFragmentID(name.DirectoryNodeID)) })
 	}
 	return nil
 }
