@@ -13,6 +13,7 @@ requires the version that the journal had before it (`Operation.required_version
 
 **What failed first.** The version came from an `Inspect`. A mount that already had the write lease then wrote without raising it. A read ends that lease.
 The independent tester of this fix (a model) found that the VFS `unix-excl`, which takes no shared lock first, was not covered (`guards/sqlite_unix_excl_is_not_fenced`).
+Nor were the writes of smbd, whose locks belong to descriptors. Its `utimes` on such a journal hung, because a change of times is repeated after a lost lock (`clients/samba_journal_is_not_fenced`).
 
 **Limits.** Other programs that protect one file by a lock on another learn of a loss only from the locked file. Nobody writes a super-journal again, so its version does not
 stop a removal that is delayed for over 3 s just after its check.

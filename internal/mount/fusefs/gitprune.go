@@ -22,7 +22,7 @@ const maxPrunedDepth = 4
 // The patterns match the paths, relative to a repository, that pruning removes and that it replaces. A commit does neither.
 var (
 	prunedByRemoval = regexp.MustCompile(`^((lfs/)?objects/([0-9a-f]{2}/){1,2}[0-9a-f]{38,64}|` +
-		`objects/pack/[^./]+\.(pack|idx|rev|bitmap|promisor|mtimes)|worktrees/[^/]+/(HEAD|index|gitdir|commondir))$`)
+		`objects/pack/[^./]+\.(pack|idx|rev|bitmap|promisor|mtimes)|worktrees/[^/]+/(BISECT_[A-Z_]+|HEAD|index|gitdir|commondir))$`)
 	prunedByRename = regexp.MustCompile(`^(worktrees/[^/]+/)?logs/HEAD$`)
 )
 

@@ -41,7 +41,9 @@ var errUnknownOffset = fmt.Errorf("a write with O_APPEND is not at the kernel's 
 // storeWrite writes data where its caller expects it, and returns that offset.
 func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fuse.WriteIn, data []byte, write *kernelcache.Write) (uint64, error) {
 	handle, offset := fs.getHandle(input.Fh), input.Offset
-	ctx = fs.requireDatabaseLocks(ctx, fs.cache.ListDentries(request.NodeId), func(lock *sharedLock) bool { return lock.owner == input.LockOwner })
+	ctx = fs.requireDatabaseLocks(ctx, fs.cache.ListDentries(request.NodeId), func(lock *sharedLock) bool {
+		return lock.owner == input.LockOwner || request.Pid != 0 && request.holdsLock(lock) // The locks of smbd belong to descriptors.
+	})
 	switch {
 	case input.Flags&syscall.O_APPEND != 0:
 		return fs.storeAppend(ctx, request, input, data, write)

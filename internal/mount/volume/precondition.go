@@ -41,6 +41,9 @@ func (volume *Volume) fetchRequiredVersion(ctx context.Context, file uint64) (ui
 
 // sendUnderPrecondition is sendUnderLocks with the precondition of ctx.
 func (volume *Volume) sendUnderPrecondition(ctx context.Context, file *inodeState, mutation *pb.Mutation, lockLossCount uint64) (reply *pb.Reply, err error) {
+	if mutation.GetUpdate().GetSetAttributes().Size == nil { // SetAttributes repeats the others after errLockLost.
+		return volume.sendUnderLocks(ctx, file, mutation, lockLossCount)
+	}
 	for update := mutation.GetUpdate(); ; {
 		if update.RequiredVersion, err = volume.fetchRequiredVersion(ctx, file.id); err != nil {
 			return nil, err

@@ -54,4 +54,6 @@ func TestWriteChecksItsPreconditionUnderTheLease(t *testing.T) {
 		return errLockLost
 	}), []byte("new"), 0), syscall.EIO)
 	volume.requireContent(handle.GetFile(), []byte("old"))
+	_, err := volume.SetAttributes(WithPrecondition(t.Context(), func() error { return syscall.EIO }), nil, handle.GetFile(), &pb.SetAttributes{MtimeNs: new(int64)})
+	requireErrno(t, err, 0) // A time has no precondition.
 }
