@@ -3,7 +3,7 @@
 `restore` runs at the site of the hold. One save at london then takes the restored directory there, and tokyo cannot
 read the restored file of its held tree while london is down.
 
---control restores with `cp -a`.
+--remote-unseal instead unseals a snapshot in the held directory, at london. --control restores with `cp -a`.
 """
 from operator_common import *
 
@@ -19,6 +19,9 @@ def run_restore_into_held_tree(cluster):
     shutil.rmtree(tokyo / "work/shot")
     if IS_CONTROL:
         subprocess.run(["cp", "-a", tokyo / "snapshot/shot", tokyo / "work"], check=True)
+    elif "--remote-unseal" in sys.argv:
+        cluster.run_command("seal", tokyo / "snapshot/shot", "--as", tokyo / "work/shot")
+        cluster.run_command("unseal", london / "work/shot")
     else:
         cluster.run_command("restore", tokyo / "snapshot", tokyo / "work")
 
