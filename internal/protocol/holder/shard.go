@@ -10,6 +10,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/listing"
+	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -43,8 +44,7 @@ type shard struct {
 	silentSince clock.Instant
 	// lastAnswer is the time of that answer, or 0.
 	lastAnswer clock.Instant
-	// lastLeadership is when, during a silence, a node has last shown that it runs and leads the shard.
-	lastLeadership clock.Instant
+	leadership outage.Leadership
 	// isUnreachable is true from the refusal of the requests until the next answer.
 	isUnreachable bool
 	lastUse       clock.Instant
@@ -260,8 +260,10 @@ func (shard *shard) recordAnswerLocked(node uint32, sessionNumber uint64) (isNew
 func (shard *shard) followRedirect(node, leader uint32) {
 	isKnown := shard.env.HasNode(leader)
 	shard.mutex.Lock()
-	if leader == node { // It has won the election, and is still applying its log.
-		shard.lastLeadership = shard.env.Now()
+	if leader == node && shard.silentSince != 0 { // It has won the election, and is still applying its log.
+		shard.leadership.RecordMessage(shard.silentSince, shard.env.Now())
+	} else if leader == 0 && node == shard.env.GetLeader(shard.number) {
+		shard.leadership.RecordDenial(shard.env.Now())
 	}
 	isFollowed := isKnown && node == shard.leader && leader != node && shard.redirectCount < maxRedirectsPerTick
 	if isFollowed {

@@ -7,7 +7,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
-	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -152,10 +151,10 @@ func (shard *shard) checkSilenceLocked(current tick) time.Duration {
 	}
 	shard.silentSince = min(shard.silentSince.Add(current.pause), current.now)
 	silence := current.now.Sub(shard.silentSince)
-	if announced := shard.env.GetLeader(shard.number); announced != 0 && silence >= reconnectDelay {
-		shard.lastLeadership = max(shard.lastLeadership, shard.env.GetLastReceipt(announced))
+	if announced := shard.env.GetLeader(shard.number); announced != 0 && silence >= searchDelay {
+		shard.leadership.RecordMessage(shard.silentSince, shard.env.GetLastReceipt(announced))
 	}
-	if outage.IsOverloaded(current.now, shard.silentSince, shard.lastLeadership) {
+	if shard.leadership.IsOverloaded(current.now, shard.silentSince) {
 		return silence
 	}
 	// The timeout starts at the latest answer, but at most one heartbeat interval before silentSince.

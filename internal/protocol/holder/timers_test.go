@@ -16,15 +16,16 @@ func (site *fixture) runTick() {
 }
 
 func TestRequestWaitsWhileTheNodeOfItsLeaderRuns(t *testing.T) {
-	for name, test := range map[string]struct{ receiptsEnd, expectedRefusal time.Duration }{
-		"dead node":                 {0, fragment.RefusalTimeout},
-		"leader without a majority": {1500 * time.Millisecond, fragment.RefusalTimeout},
-		"failure in an overload":    {20 * time.Second, 20*time.Second + fragment.CutTimeout},
-		"blocked leader":            {time.Hour, outage.MaxOverloadWait},
+	for name, test := range map[string]struct{ receiptsStart, receiptsEnd, expectedRefusal time.Duration }{
+		"dead node":                  {0, 0, fragment.RefusalTimeout},
+		"leader without a majority":  {0, 1500 * time.Millisecond, fragment.RefusalTimeout},
+		"failure in an overload":     {0, 20 * time.Second, 20*time.Second + fragment.CutTimeout},
+		"blocked leader":             {0, time.Hour, outage.MaxOverloadWait},
+		"resumed without a majority": {2500 * time.Millisecond, 3900 * time.Millisecond, fragment.RefusalTimeout},
 	} {
 		site := newFixture(t)
 		for outcome := site.startRead(testFile); outcome.err == nil; site.runTick() {
-			if site.elapsed <= test.receiptsEnd {
+			if site.elapsed >= test.receiptsStart && site.elapsed <= test.receiptsEnd {
 				site.lastReceipt = site.Now()
 			}
 		}
@@ -43,4 +44,17 @@ func TestRequestWaitsForAnElectedLeaderThatAppliesItsLog(t *testing.T) {
 	}
 	site.sendGrants(request, makeGrant(testFile, 1, 0))
 	site.requireVersion(outcome, 1)
+}
+
+func TestRequestIsRefusedIfItsSlowLeaderLacksAMajority(t *testing.T) {
+	site := newFixture(t)
+	outcome := site.startRead(testFile)
+	for request := site.takeRequest(); outcome.err == nil; site.runTick() {
+		if site.lastReceipt = site.Now(); site.elapsed >= 2*time.Second && site.elapsed%time.Second == 0 {
+			site.sendReply(request, &pb.Reply{Code: pb.Code_CODE_NOT_LEADER})
+		}
+	}
+	if site.elapsed != fragment.RefusalTimeout {
+		t.Errorf("the read is refused after %v, expected %v", site.elapsed, fragment.RefusalTimeout)
+	}
 }

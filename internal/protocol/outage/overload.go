@@ -8,14 +8,37 @@ import (
 )
 
 const (
-	// stepDownTime exceeds the time in which a leader without a majority gives up its leadership.
+	// stepDownTime exceeds, by maxMessageGap, the time for which a leader runs without a majority before it steps down or states that.
 	stepDownTime = 2 * time.Second
+	// maxMessageGap is how much of the time between two messages counts. The node may have been paused, which postpones its timeouts.
+	maxMessageGap = 500 * time.Millisecond
 	// MaxOverloadWait ends the wait for a leader whose node runs, but whose goroutine is blocked.
 	MaxOverloadWait = time.Minute
 )
 
-// IsOverloaded reports whether a shard that has not answered since silentSince is slow, and has not failed.
-// lastLeadership is when its node has last shown that it runs and leads the shard.
-func IsOverloaded(now, silentSince, lastLeadership clock.Instant) bool {
-	return lastLeadership.Sub(silentSince) >= stepDownTime && now.Sub(lastLeadership) < fragment.CutTimeout && now.Sub(silentSince) < MaxOverloadWait
+// Leadership adds up for how long the node of a silent shard has been seen to run as its leader. Its zero value is empty.
+type Leadership struct {
+	lastMessage clock.Instant
+	runningTime time.Duration
+}
+
+// RecordMessage takes the time of a message from a node that leads a shard which has not answered since silentSince.
+func (leadership *Leadership) RecordMessage(silentSince, receivedAt clock.Instant) {
+	if leadership.lastMessage <= silentSince {
+		*leadership = Leadership{lastMessage: silentSince}
+	}
+	if gap := receivedAt.Sub(leadership.lastMessage); gap > 0 {
+		leadership.lastMessage, leadership.runningTime = receivedAt, leadership.runningTime+min(gap, maxMessageGap)
+	}
+}
+
+// RecordDenial takes the time at which the node has stated that it lacks a majority.
+func (leadership *Leadership) RecordDenial(receivedAt clock.Instant) {
+	*leadership = Leadership{lastMessage: receivedAt}
+}
+
+// IsOverloaded reports whether the shard is slow, and has not failed.
+func (leadership *Leadership) IsOverloaded(now, silentSince clock.Instant) bool {
+	return leadership.runningTime >= stepDownTime && leadership.lastMessage > silentSince &&
+		now.Sub(leadership.lastMessage) < fragment.CutTimeout && now.Sub(silentSince) < MaxOverloadWait
 }

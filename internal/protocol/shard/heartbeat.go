@@ -128,7 +128,7 @@ func (heartbeats *heartbeatManager) recordPeer(peer *peer) {
 func (heartbeats *heartbeatManager) receiveHeartbeatReply(message *pb.Message) {
 	peer, reply, now := heartbeats.peers.getPeer(message.From.Site), message.GetReply(), heartbeats.env.Now()
 	if peer != nil && reply.GetCode() == pb.Code_CODE_PENDING {
-		peer.lastPending = now
+		peer.leadership.RecordMessage(peer.lastContact.Add(lease.RenewalInterval), now) // The next heartbeat was the first without an answer.
 	}
 	if peer == nil || reply.GetCode() != pb.Code_CODE_OK || heartbeats.detectRollback(peer.site, reply.HandoffCursors) {
 		return

@@ -8,7 +8,6 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
-	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -37,8 +36,8 @@ type peer struct {
 	roundTripTime               time.Duration
 	term                        uint64
 	lastExtraHeartbeat          clock.Instant
-	// lastPending is when the peer's node has last reported that a heartbeat waits in its leader's queue.
-	lastPending clock.Instant
+	// leadership has the reports of the peer's node that a heartbeat waits in its leader's queue.
+	leadership outage.Leadership
 	// recoveryEnd is recoveryRoundTrips, and at most suspicionTimeout, after the end of the last cut.
 	recoveryEnd clock.Instant
 	// wasCutOff keeps isCutOff true until the next round trip.
@@ -151,7 +150,7 @@ func (peers *peerSet) isUnreachable(site uint32) bool {
 }
 
 func (peers *peerSet) isOverloaded(peer *peer) bool {
-	return outage.IsOverloaded(peers.env.Now(), peer.lastContact.Add(lease.RenewalInterval), peer.lastPending)
+	return peer.leadership.IsOverloaded(peers.env.Now(), peer.lastContact)
 }
 
 // addLinkEstimate tells a mount what a miss at site costs.

@@ -26,6 +26,8 @@ import (
 const (
 	// pausePollInterval is how often the messages of a paused priority are considered again.
 	pausePollInterval = 5 * time.Millisecond
+	// maxLeaseLapse, one leader lease and fragment.CutTimeout add up to less than the 5 s of a refusal.
+	maxLeaseLapse = 1400 * time.Millisecond
 )
 
 // shardReplica runs the local replica of one shard, and its leader, on one goroutine. It is the
@@ -186,7 +188,12 @@ func (replica *shardReplica) shouldLead() bool {
 
 // isStartingToLead is for a replica without a leader, and reports whether it has won the election. Any goroutine may call it.
 func (replica *shardReplica) isStartingToLead() bool {
-	return replica.group.GetLeader() == replica.node.number && replica.node.admission.isServing()
+	return replica.hasRecentMajority() && replica.node.admission.isServing()
+}
+
+// hasRecentMajority does not depend on the step-down, which each stall of this process postpones. Any goroutine may call it.
+func (replica *shardReplica) hasRecentMajority() bool {
+	return replica.group.HadLeaderLeaseWithin(maxLeaseLapse)
 }
 
 func (replica *shardReplica) restartLeader() {

@@ -222,6 +222,11 @@ func (router *router) deliverMessage(replica *shardReplica, message *pb.Message,
 	if result == admissionDropped {
 		router.node.metrics.overloadMessages.Inc()
 	}
+	// The sender of a heartbeat waits for as long as this node seems to lead.
+	if message.GetHeartbeat() != nil && !replica.hasRecentMajority() {
+		router.sendReply(message, &pb.Reply{Code: pb.Code_CODE_NOT_LEADER})
+		return
+	}
 	// Without an answer, the sender would refuse its callers after fragment.RefusalTimeout.
 	if result != admissionQueued && isShardRequest && replica.hasActiveBacklog() {
 		router.sendReply(message, &pb.Reply{Code: pb.Code_CODE_PENDING})

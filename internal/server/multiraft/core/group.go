@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"sync/atomic"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
@@ -48,6 +49,12 @@ func (group *Group) GetReader() kv.Reader { return group.store }
 func (group *Group) HasLeaderLease() bool {
 	lease := group.lease.Load()
 	return lease != nil && lease.term == group.announcedTerm.Load() && group.node.environment.Now() < lease.expiry
+}
+
+// HadLeaderLeaseWithin reports whether the replica leads, and its lease has lapsed for less than duration. It takes no lock.
+func (group *Group) HadLeaderLeaseWithin(duration time.Duration) bool {
+	lease := group.lease.Load()
+	return lease != nil && group.node.environment.Now().Sub(lease.expiry) < duration
 }
 
 // GetLeader returns the node of the leader, or 0 if it is unknown. It takes no lock.
