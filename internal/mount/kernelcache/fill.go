@@ -126,7 +126,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 		case err != nil:
 		case pages.isTruncatedByLookup(filled): // The failure lets the lookup finish. The kernel repeats a read-ahead.
 			err = fmt.Errorf("the kernel is still storing the size that file %s had under an expired lease: %w", fragment.Format(file), syscall.EINTR)
-		case current.isOutdated || !current.isCovered || pages.areFillsHeld() || pages.isBeingWritten(filled) || pages.size.findConflictingCall(filled, isShort) != nil,
+		case current.isOutdated || !current.isCovered || pages.areFillsHeld() || pages.isBeingWritten(filled) || pages.size.findConflictingCall(attributes.Size, filled, isShort) != nil,
 			isShort && (len(pages.preparedWrites) > 0 || pages.writeNumber != writeNumber || !pages.watchdogSlot.RecordPadding(attributes.Size)):
 			err = errNotCovered
 		}

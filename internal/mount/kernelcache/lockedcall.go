@@ -224,10 +224,11 @@ func (cache *Cache) replaceOutdatedSize(file uint64, imposed *imposedSize) {
 	}
 }
 
-// findConflictingCall returns a call whose outdated size could zero some of filled or expose its padding, or nil.
-func (size *sizeState) findConflictingCall(filled byteRange, isShort bool) *LockedCall {
+// findConflictingCall returns a call whose outdated size could zero some of filled, which was read at fileSize, or expose its padding, or nil.
+func (size *sizeState) findConflictingCall(fileSize uint64, filled byteRange, isShort bool) *LockedCall {
 	for _, imposed := range size.outdated {
-		if isShort || filled.end > imposed.zeroedFrom {
+		isHarmless := imposed.size == fileSize && imposed.zeroedFrom == fileSize
+		if !isHarmless && (isShort || filled.end > imposed.zeroedFrom) {
 			return imposed.call
 		}
 	}
@@ -241,13 +242,13 @@ func (cache *Cache) waitForConflictingCalls(file, fileSize uint64, filled byteRa
 		if node.pages.size.differsFromImposed(fileSize) {
 			cache.outdateImposedSize(file, node)
 		}
-		call = node.pages.size.findConflictingCall(filled, isShort)
+		call = node.pages.size.findConflictingCall(fileSize, filled, isShort)
 	})
 	if call == nil {
 		return nil
 	}
 	beforeWait()
-	cache.waitWhile(file, ReplyMargin, func(pages *pageState) bool { return pages.size.findConflictingCall(filled, isShort) == call })
+	cache.waitWhile(file, ReplyMargin, func(pages *pageState) bool { return pages.size.findConflictingCall(fileSize, filled, isShort) == call })
 	if call.isStalled() || call.checkEnd() {
 		return errNotCovered
 	}
