@@ -28,6 +28,7 @@ For a lower size, a READ waits while the thread has no processor. Otherwise it f
 
 Each proof is needed in plain use. In a load of appends, `pwrite`, `chmod`, `utime` and page faults on 8 files, 5 faults failed in 70 s while the lock was taken only at the recall, against 1 before this fix (336).
 It is now taken right after the call. In three runs of 40 s, none failed for visible threads, and 2 on a mount in a PID namespace.
+A first fault beside `link` failed in 1 of 24 short runs. Since a call that stores the present size no longer counts, none has in 28; that is too few to confirm the cause.
 
 **Rejected.** Delaying the recall until the call has ended: the lease ends after 3 s in any case. A wrong guess was that the commit of `O_SYNC` exposes the padding without a stall; one attempt did not show it.
 
