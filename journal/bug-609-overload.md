@@ -39,11 +39,11 @@ Heartbeats took 2 to 6 s. In 735 of 807 logged refusals of a run on 3 cores, the
 
 | Cause | Fix |
 |---|---|
-| A mount took 4 s without an answer of the shard for a failure, although its node was sending. | A leader without a majority steps down within 1.4 s. Any byte from the announced leader's node, 2 s or more into the silence, therefore postpones the refusal until 3 s later. No failure can send such a byte, so its refusal is as early as before. |
+| A mount took 4 s without an answer of the shard for a failure, although its node was sending. | Once the announced leader's node has been sending for 2 s of the silence, each byte postpones the refusal until 3 s later. A leader without a majority steps down or says so ([630](bug-630-leader-without-majority.md)). |
 | A leader that had won its election, but was still applying its log, looked like none. | Its node names itself in `CODE_NOT_LEADER`, which counts in the same way. |
 | A shard ignored the `CODE_PENDING` with which its peer's node answers a queued heartbeat. | That counts in the same way. |
 | A shard that relayed a probe discarded an answer after 500 ms. A remote mount that answered every probe in 600 ms was fenced. | The relay waits for as long as the owner asks. |
-| A probe waited behind seconds of unread replies, while the mount kept sending heartbeats. | Any message of the mount restarts the count. Probes do not count while the leader lacks its lease, or the relaying shard is silent. |
+| A probe waited behind seconds of unread replies, while the mount kept sending heartbeats. | Any message of the mount restarts the count. Probes do not count while the leader lacks its lease, or the relaying shard reports a backlog. |
 | A node closed a mount's connection after 1.2 to 2.4 s of silence, and then could not deliver probes. | It waits 30 s. |
 
 | Program, in alternating runs | Refused calls |
@@ -56,7 +56,7 @@ In the run with 57, the machine's disk stalled, and 26 leaders stepped down. Non
 
 **Wrong guess.** I took the heartbeats for the nodes' main load. A profile had about 10% for them, and their flow control changed nothing.
 
-**Cost.** A shard whose goroutine is blocked on a node that keeps leading is refused after a minute instead of 4 s. A mount that sends but never reads keeps its write leases. A writer whose own site's shard is down is fenced after 4 s instead of 3.
+**Cost.** A shard whose goroutine is blocked on a node that keeps leading is refused after a minute instead of 4 s. A mount that sends but never reads keeps its write leases.
 
 ## What remains
 

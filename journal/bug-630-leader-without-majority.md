@@ -13,3 +13,7 @@ The refusals now take 3.9 and 4.1 s, and the read 3.8 s (Linux 7.3.0).
 **Cost.** A node that is so starved that its majority's replies are 1.85 s old counts as failed again.
 
 **Tests.** `TestRequestIsRefusedIfItsSlowLeaderLacksAMajority`, `TestRequestWaitsWhileTheNodeOfItsLeaderRuns`, `known/resumed_leader_without_majority_delays_refusal`, `known/slow_leader_without_majority_delays_refusal`.
+
+## A late fence on a flapping link
+
+The same tester showed that an owner waited up to 9.9 s for its own file, because no probe counted while the writer's site was silent. Now only a peer that reports a backlog stops the count (`TestOutagesDoNotDelayTheFenceOfASilentMount`).

@@ -305,3 +305,12 @@ func (mount *mount) reportExit() {
 		})
 	}
 }
+
+func TestOutagesDoNotDelayTheFenceOfASilentMount(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		reader, writer, files := sim.startLeasedFiles(2)
+		writer.crashProcess()
+		sim.loop.Schedule(2500*time.Millisecond, sim.network.cutSite(2))
+		reader.checkDuration("the read", lease.Duration+lease.RenewalInterval, func() { reader.readFragment(files[0], query{}) })
+	})
+}

@@ -184,7 +184,8 @@ func (fencer *fencer) isSilent(site uint32, current *watch) bool {
 
 // canReceiveFrom is false while the messages of a live mount at site may be waiting in the queue of this leader, or of that site's.
 func (fencer *fencer) canReceiveFrom(site uint32) bool {
-	return fencer.env.HasLeaderLease() && !fencer.peers.isSuspect(site)
+	peer := fencer.peers.getPeer(site)
+	return fencer.env.HasLeaderLease() && (peer == nil || !fencer.peers.isOverloaded(peer))
 }
 
 // waitForExitReport returns false after probeInterval, or true once a reply to probe states that the mount has exited.
