@@ -2,8 +2,12 @@
 
 A cut interrupts a transaction over two databases, and leaves a journal that names a super-journal. The process also has a WAL database open,
 whose shared lock is permanent. With --control, that database is closed. The VFS hook only times the cut.
+With --cut-first, the cut precedes the super-journal's removal, which requires both locks. The transaction is then rolled back.
 """
 from sqlite_common import *
+
+CUTS_FIRST = "--cut-first" in sys.argv
+EXPECTED_ROWS = [] if CUTS_FIRST else [(1,)]
 
 
 def check_sqlite(cluster):
@@ -19,11 +23,11 @@ def check_sqlite(cluster):
 
     @UNLINK_TYPE
     def unlink_and_cut(journal_path):
-        result = libc.unlink(journal_path)  # The removal of a super-journal requires the locks on both databases.
+        result = None if CUTS_FIRST else libc.unlink(journal_path)
         if b"-mj" in journal_path:
             cluster.cut_link()
             time.sleep(6)
-        return result
+        return libc.unlink(journal_path) if CUTS_FIRST else result
 
     set_unlink_hook(unlink_and_cut)
     print("transaction:", run_statements(main_path, f"attach '{attached_path}' as done", "begin", "insert into main.frames values (1)",
@@ -34,7 +38,9 @@ def check_sqlite(cluster):
     for seconds in (10, 20, 30):
         time.sleep(10)
         rows = run_statements(attached_path, "select * from frames")
-        report_result(rows == [(1,)], f"query on a new connection {seconds} s after the heal", rows, [(1,)])
+        report_result(rows == EXPECTED_ROWS, f"query on a new connection {seconds} s after the heal", rows, EXPECTED_ROWS)
+    rows = run_statements(main_path, "select * from frames")
+    report_result(rows == EXPECTED_ROWS, "rows of the main database", rows, EXPECTED_ROWS)
 
 
 run_check(check_sqlite)
