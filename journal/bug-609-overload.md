@@ -54,6 +54,9 @@ Heartbeats took 2 to 6 s. In 735 of 807 logged refusals of a run on 3 cores, the
 
 In the run with 57, the machine's disk stalled, and 26 leaders stepped down. None of the nine runs had a fence, so only the tests show the fixes of the fence. The fixes were not measured separately.
 
+Those runs lack the stricter rule of bug 630. With it, and on a much busier machine, three runs had 376, 2,533 and 356 refusals. Two alternating pairs had 15,849 and 892 before, and 1,275 and 1,247 after.
+So this load is still refused, and the gain of the final rule is not established. Most of its logged refusals said that no leader had answered; their cause was not traced.
+
 **Wrong guess.** I took the heartbeats for the nodes' main load. A profile had about 10% for them, and their flow control changed nothing.
 
 **Cost.** A shard whose goroutine is blocked on a node that keeps leading is refused after a minute instead of 4 s. A mount that sends but never reads keeps its write leases.

@@ -17,3 +17,4 @@ The refusals now take 3.9 and 4.1 s, and the read 3.8 s (Linux 7.3.0).
 ## A late fence on a flapping link
 
 The same tester showed that an owner waited up to 9.9 s for its own file, because no probe counted while the writer's site was silent. Now only a peer that reports a backlog stops the count (`TestOutagesDoNotDelayTheFenceOfASilentMount`).
+With outages of 2.5 s, 3 of the tester's 14 reads still take 5 to 5.7 s, as they did before the fix of 609.
