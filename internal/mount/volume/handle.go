@@ -152,6 +152,7 @@ func (handle *Handle) Extend(ctx context.Context, size uint64) error {
 
 // Sync is fsync. A commit cannot be abandoned, so it ignores the end of ctx, like Flush and Release.
 func (handle *Handle) Sync(ctx context.Context) error {
+	defer handle.recordOwnLossReport()
 	if change := getSynchronousChange(ctx); change != nil {
 		return handle.syncChange(ctx, *change)
 	}
@@ -206,6 +207,8 @@ func (handle *Handle) Release(context.Context) error {
 	if handle.isReleased.Swap(true) {
 		return syscall.EBADF
 	}
+	handle.recordOwnLossReport()
+	defer handle.recordOwnLossReport()
 	handle.volume.prefetcher.ObserveClose(&handle.stream, handle.opened)
 	hasReportedFailure := handle.hasReportedFailure.Load() // No application gets the result of this call.
 	err := handle.saveWrites()

@@ -12,10 +12,12 @@ type writeLoss struct {
 	cause *error
 	// lastHandle is the file's handleCount at the first report, or 0 before it.
 	lastHandle atomic.Uint64
+	// handleCountAtOwnReport is that count at the latest failed Sync or Flush of a handle that wrote.
+	handleCountAtOwnReport atomic.Uint64
 }
 
-func (loss *writeLoss) recordReport(state *inodeState) {
-	loss.lastHandle.CompareAndSwap(0, state.handleCount.Load())
+func (loss *writeLoss) recordReport(handleCount uint64) {
+	loss.lastHandle.CompareAndSwap(0, handleCount)
 }
 
 // reportWriteLoss returns the error that a Sync of the handle must give for the file's writeLoss, or nil.
@@ -24,17 +26,26 @@ func (handle *Handle) reportWriteLoss() error {
 	if loss == nil {
 		return nil
 	}
-	if loss.recordReport(handle.state); handle.number > loss.lastHandle.Load() {
+	if loss.recordReport(handle.state.handleCount.Load()); handle.number > loss.lastHandle.Load() {
 		return nil
 	}
 	return fmt.Errorf("unsaved writes through another descriptor were discarded: %w", *loss.cause)
 }
 
-// recordOwnLossReport follows the report of the handle's failure. That of an earlier loss does not count for the file's writeLoss.
+// recordOwnLossReport counts the latest report of the handle's failure. A Flush counts only at the Release,
+// because nobody checks the close of a duplicate, such as that by an exec.
 func (handle *Handle) recordOwnLossReport() {
+	if loss := handle.getOwnLoss(); loss != nil {
+		loss.recordReport(loss.handleCountAtOwnReport.Load())
+	}
+}
+
+// getOwnLoss returns the file's writeLoss if it is the handle's failure, and nil if the handle has none or an earlier one.
+func (handle *Handle) getOwnLoss() *writeLoss {
 	state := handle.state
 	loss := state.writeLoss.Load()
 	if loss != nil && (loss.cause == handle.failure.Load() || handle.getStoreFailure() != nil && loss.cause == &state.storeLoss.Load().cause) {
-		loss.recordReport(state)
+		return loss
 	}
+	return nil
 }

@@ -31,14 +31,27 @@ func TestSyncReportsTheLostWriteOfAnotherHandle(t *testing.T) {
 func TestCloseCountsAsTheReportOfItsOwnLossOnly(t *testing.T) {
 	_, own := startLimitedSite(t)
 	ctx, file := t.Context(), own.saveFile(fragment.RootID, "file", []byte("saved"))
-	first, second := own.openFile(file, syscall.O_WRONLY), own.openFile(file, syscall.O_WRONLY)
+	first, second, third := own.openFile(file, syscall.O_WRONLY), own.openFile(file, syscall.O_WRONLY), own.openFile(file, syscall.O_WRONLY)
 	loseWrite(t, first)
 	requireErrno(t, first.Flush(ctx, 0), syscall.ENOSPC)
-	requireErrno(t, own.openFile(file, syscall.O_WRONLY).Sync(ctx), 0)
-	loseWrite(t, second)
+	reopened := own.openFile(file, syscall.O_WRONLY) // close(2) does not wait for the release.
 	requireErrno(t, first.Release(ctx), syscall.ENOSPC)
-	requireErrno(t, own.openFile(file, syscall.O_WRONLY).Sync(ctx), syscall.ENOSPC)
+	requireErrno(t, reopened.Sync(ctx), 0)
+	loseWrite(t, second)
+	loseWrite(t, third)
 	requireErrno(t, second.Release(ctx), syscall.ENOSPC)
+	requireErrno(t, own.openFile(file, syscall.O_WRONLY).Sync(ctx), syscall.ENOSPC)
+	requireErrno(t, third.Release(ctx), syscall.ENOSPC)
+}
+
+func TestCloseOfADuplicateIsNoReport(t *testing.T) {
+	_, own := startLimitedSite(t)
+	ctx, file := t.Context(), own.saveFile(fragment.RootID, "file", []byte("saved"))
+	written := own.openFile(file, syscall.O_WRONLY)
+	loseWrite(t, written)
+	requireErrno(t, written.Flush(ctx, 0), syscall.ENOSPC)
+	requireErrno(t, own.openFile(file, syscall.O_RDONLY).Sync(ctx), syscall.ENOSPC)
+	requireErrno(t, written.Release(ctx), syscall.ENOSPC)
 }
 
 func TestSyncOfAReadOnlyHandleReportsLostStores(t *testing.T) {
@@ -47,6 +60,7 @@ func TestSyncOfAReadOnlyHandleReportsLostStores(t *testing.T) {
 	mapped, other := own.openFile(file, syscall.O_RDWR), own.openFile(file, syscall.O_RDONLY)
 	mapped.ReportLostStores(syscall.EIO)
 	requireErrno(t, mapped.Flush(ctx, 0), syscall.EIO)
+	requireErrno(t, own.openFile(file, syscall.O_RDWR).Sync(ctx), syscall.EIO)
 	requireErrno(t, own.openFile(file, syscall.O_RDWR).Sync(ctx), 0)
 	requireErrno(t, other.Sync(ctx), syscall.EIO)
 }
