@@ -238,12 +238,7 @@ func (size *sizeState) findConflictingCall(fileSize uint64, filled byteRange, is
 // waitForConflictingCalls returns nil if no call can damage filled, which was read at fileSize. Otherwise the READ must be repeated or fail.
 func (cache *Cache) waitForConflictingCalls(file, fileSize uint64, filled byteRange, isShort bool, beforeWait func()) error {
 	var call *LockedCall
-	cache.updateNode(file, func(node *node) {
-		if node.pages.size.differsFromImposed(fileSize) {
-			cache.outdateImposedSize(file, node)
-		}
-		call = node.pages.size.findConflictingCall(fileSize, filled, isShort)
-	})
+	cache.updateNode(file, func(node *node) { call = node.pages.size.findConflictingCall(fileSize, filled, isShort) })
 	if call == nil {
 		return nil
 	}
