@@ -30,6 +30,10 @@ Each proof is needed in plain use. In a load of appends, `pwrite`, `chmod`, `uti
 It is now taken right after the call. In three runs of 40 s, none failed for visible threads, and 2 on a mount in a PID namespace.
 A first fault beside `link` failed in 1 of 24 short runs. Since a call that stores the present size no longer counts, none has in 28; that is too few to confirm the cause.
 
+The independent tester of this fix (a model) got `SIGBUS` in 4 of 12 readers on one busy mount (`truncation_beside_write_gives_sigbus.py`). A READ that found another size counted as a change, although it had only preceded the truncation.
+Now only a revocation or an `open` counts, and 0 of 26 readers failed. That leaves an asynchronous write that was submitted before a stalled call and extends the file after its reply. Before this fix, 1 of 20 readers failed (336).
+A variant that repeated such a READ instead hung 1 of 58 runs of `TestOpenDescriptorsSeeLocalRewrites`, and was dropped without a trace of the cause.
+
 **Rejected.** Delaying the recall until the call has ended: the lease ends after 3 s in any case. A wrong guess was that the commit of `O_SYNC` exposes the padding without a stall; one attempt did not show it.
 
 **Tests.** `TestPageIsNotFilledWhileACallMayStoreAnOutdatedSize`, `stalled_attribute_change_loses_store.py` and `stalled_append_exposes_padding.py`.
