@@ -1169,10 +1169,12 @@ type HistoryCommand struct {
 	//	*HistoryCommand_RecordObjections
 	Kind isHistoryCommand_Kind `protobuf_oneof:"kind"`
 	// earlier_sites and is_founded become those of the own history at its first advance.
-	EarlierSites  uint32 `protobuf:"fixed32,4,opt,name=earlier_sites,json=earlierSites,proto3" json:"earlier_sites,omitempty"`
-	IsFounded     bool   `protobuf:"varint,5,opt,name=is_founded,json=isFounded,proto3" json:"is_founded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EarlierSites uint32 `protobuf:"fixed32,4,opt,name=earlier_sites,json=earlierSites,proto3" json:"earlier_sites,omitempty"`
+	IsFounded    bool   `protobuf:"varint,5,opt,name=is_founded,json=isFounded,proto3" json:"is_founded,omitempty"`
+	// withdrawn_objections are bits that record_objections clears.
+	WithdrawnObjections uint32 `protobuf:"fixed32,6,opt,name=withdrawn_objections,json=withdrawnObjections,proto3" json:"withdrawn_objections,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HistoryCommand) Reset() {
@@ -1251,6 +1253,13 @@ func (x *HistoryCommand) GetIsFounded() bool {
 		return x.IsFounded
 	}
 	return false
+}
+
+func (x *HistoryCommand) GetWithdrawnObjections() uint32 {
+	if x != nil {
+		return x.WithdrawnObjections
+	}
+	return 0
 }
 
 type isHistoryCommand_Kind interface {
@@ -1567,7 +1576,7 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x06is_new\x18\x05 \x01(\bR\x05isNew\x12\x19\n" +
 	"\blog_term\x18\x06 \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18\a \x01(\x04R\blogIndex\x12\x1b\n" +
-	"\tis_lookup\x18\b \x01(\bR\bisLookup\"\xe9\x01\n" +
+	"\tis_lookup\x18\b \x01(\bR\bisLookup\"\x9c\x02\n" +
 	"\x0eHistoryCommand\x12!\n" +
 	"\vadvance_run\x18\x01 \x01(\x06H\x00R\n" +
 	"advanceRun\x129\n" +
@@ -1575,7 +1584,8 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x11record_objections\x18\x03 \x01(\aH\x00R\x10recordObjections\x12#\n" +
 	"\rearlier_sites\x18\x04 \x01(\aR\fearlierSites\x12\x1d\n" +
 	"\n" +
-	"is_founded\x18\x05 \x01(\bR\tisFoundedB\x06\n" +
+	"is_founded\x18\x05 \x01(\bR\tisFounded\x121\n" +
+	"\x14withdrawn_objections\x18\x06 \x01(\aR\x13withdrawnObjectionsB\x06\n" +
 	"\x04kind\"\xc4\x01\n" +
 	"\fReadyLearner\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12'\n" +

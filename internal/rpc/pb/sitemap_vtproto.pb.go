@@ -344,6 +344,7 @@ func (m *HistoryCommand) CloneVT() *HistoryCommand {
 	r := new(HistoryCommand)
 	r.EarlierSites = m.EarlierSites
 	r.IsFounded = m.IsFounded
+	r.WithdrawnObjections = m.WithdrawnObjections
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isHistoryCommand_Kind }).CloneVT()
 	}
@@ -1419,6 +1420,12 @@ func (m *HistoryCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.WithdrawnObjections != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.WithdrawnObjections))
+		i--
+		dAtA[i] = 0x35
+	}
 	if m.IsFounded {
 		i--
 		if m.IsFounded {
@@ -2032,6 +2039,9 @@ func (m *HistoryCommand) SizeVT() (n int) {
 	}
 	if m.IsFounded {
 		n += 2
+	}
+	if m.WithdrawnObjections != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4640,6 +4650,16 @@ func (m *HistoryCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFounded = bool(v != 0)
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithdrawnObjections", wireType)
+			}
+			m.WithdrawnObjections = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WithdrawnObjections = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7522,6 +7542,16 @@ func (m *HistoryCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFounded = bool(v != 0)
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithdrawnObjections", wireType)
+			}
+			m.WithdrawnObjections = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WithdrawnObjections = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

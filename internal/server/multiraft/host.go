@@ -260,6 +260,11 @@ func (host *Host) SharesSiteHistory(history *pb.SiteHistory) bool {
 	return host.node.SharesSiteHistory(history)
 }
 
+// ObeysRemoval returns the result of core.Node.ObeysRemoval.
+func (host *Host) ObeysRemoval(node uint32, history *pb.SiteHistory) bool {
+	return host.node.ObeysRemoval(node, history)
+}
+
 // RequestVerdict calls core.Node.RequestVerdict.
 func (host *Host) RequestVerdict(node uint32) { host.node.RequestVerdict(node) }
 

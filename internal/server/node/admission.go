@@ -243,7 +243,7 @@ func (admission *siteAdmission) runLoop(ctx context.Context) {
 			sendWakeup(node.announcer.wake)
 		case admission.mayInherit():
 			admission.inheritAdmission()
-		case admission.areSufficient(state.ConfirmedSites) && admission.election.getLaterSite() == 0:
+		case admission.areSufficient(state.ConfirmedSites) && admission.election.getLaterSite() == 0 && !admission.needsHistoryRun():
 			admission.mergeState(&pb.SiteAdmission{IsAdmitted: true})
 		default:
 			if delay = admissionPollInterval; admission.hasTimedOut() && !hasWarned {
@@ -266,6 +266,13 @@ func (admission *siteAdmission) restartWait() { admission.waitOrigin.Store(int64
 
 func (admission *siteAdmission) hasTimedOut() bool {
 	return clock.Now().Sub(clock.Instant(admission.waitOrigin.Load())) >= confirmationTimeout
+}
+
+// needsHistoryRun reports whether the admission waits for a leader of the site map group. Disks that serve without a run of their own
+// would pass as those of any restore. An administrator can end the wait, because that group may have lost its majority for good.
+func (admission *siteAdmission) needsHistoryRun() bool {
+	isWaived := admission.isAccepted.Load() && admission.hasTimedOut() && admission.node.watcher.GetLeader(sitemap.MapGroup) == 0
+	return admission.history.Load() == nil && !isWaived
 }
 
 // areSufficient reports whether the confirmations of the sites in the bit set siteMask admit the site.

@@ -16,7 +16,8 @@ func (admission *siteAdmission) describeSuspension() (cause string, needsAdminis
 	}
 	siteName := node.getSiteName(node.site)
 	if state.LastingObjections&(1<<node.site) != 0 {
-		return siteName + " was removed from the cluster: it can return only as a new site, with empty disks", true
+		return siteName + " was removed from the cluster: it can return only as a new site, with empty disks. " +
+			"If a restore has undone the removal, start the restored nodes of all other sites, then stop all of its nodes and start them again", true
 	}
 	if state.ObjectingSites&(1<<node.site) != 0 {
 		return fmt.Sprintf("%s was removed from the cluster by a site with another history. "+
@@ -57,6 +58,10 @@ func (admission *siteAdmission) describeSuspension() (cause string, needsAdminis
 	if site := admission.election.getLaterSite(); site != 0 {
 		return fmt.Sprintf("%s has seen a state that the disk of %s lacks. Start all nodes of %s on their current disks",
 			node.getSiteName(site), node.formatNodeNames(node.number), siteName), admission.hasTimedOut()
+	}
+	if identity.VerifiedRunID != 0 && admission.needsHistoryRun() {
+		return fmt.Sprintf("%s is waiting for a leader of its site map, which is on %s. Start those nodes; if they are lost, %s ends the wait",
+			siteName, node.formatNodeNames(node.watcher.GetMap().MapGroup.Voters...), acceptCommand), false
 	}
 	var names []string
 	for _, site := range admission.listMissingSites(state.AgreeingSites) {

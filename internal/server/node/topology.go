@@ -139,9 +139,9 @@ func (node *Node) adoptMap(siteMap *pb.SiteMap, isOtherHistory bool) error {
 }
 
 // exitAfterRemoval handles the update of a serving peer that does not agree with this node, and whose map has removed it. That peer may have
-// missed a restore. So its history must continue this disk's, and its map is not stored.
+// missed a restore. So its map is not stored.
 func (node *Node) exitAfterRemoval(update *pb.SiteUpdate) {
-	if node.host.SharesSiteHistory(update.History) {
+	if node.host.ObeysRemoval(update.Node, update.History) {
 		node.reportFailure(fmt.Errorf("%w, according to %s", newRemovalError(node.clusterFile, node.number), node.formatNodeNames(update.Node)))
 	}
 }

@@ -44,7 +44,9 @@ func ApplyHistoryCommand(store kv.Store, encoded []byte) any {
 			advanceHistory(history, kind.AdvanceRun)
 		})
 	case *pb.HistoryCommand_RecordObjections:
-		return changeHistory(store, func(history *pb.SiteHistory) { history.ObjectingSites |= kind.RecordObjections })
+		return changeHistory(store, func(history *pb.SiteHistory) {
+			history.ObjectingSites = history.ObjectingSites&^command.WithdrawnObjections | kind.RecordObjections
+		})
 	case *pb.HistoryCommand_RecordReport:
 		return recordReport(store, kind.RecordReport)
 	}

@@ -6,6 +6,7 @@ Then tokyo's two running nodes crash, and tokyo-3 boots 10 s before them.
 docs/backup.md: "A machine that was down during the restore is rebuilt from its site when it returns."
 
 --no-crash has no fault after the restore: tokyo-3 returns when london's restored nodes have started and tokyo's have not yet.
+--majority starts all of tokyo's abandoned disks beside london's copies, and restores tokyo only then.
 --control boots tokyo-3 only when tokyo serves again.
 """
 import os
@@ -17,7 +18,8 @@ import time
 from operator_common import IS_CONTROL, copy_directory, list_node_names, poll_until, read_file, report_result, run_scenario, wait_until, write_file
 
 SITE_NAMES = ["tokyo", "london"]
-HAS_CRASH = "--no-crash" not in sys.argv
+HAS_MAJORITY = "--majority" in sys.argv
+HAS_CRASH = "--no-crash" not in sys.argv and not HAS_MAJORITY
 
 
 def are_sites_serving(cluster):
@@ -45,12 +47,23 @@ def check_restore(cluster):
     cluster.wait_until_healthy()
     cluster.destroy_site("london")
 
+    abandoned_names = list_node_names("tokyo") if HAS_MAJORITY else ["tokyo-3"]
     cluster.stop_nodes(*cluster.nodes)
     for name in node_names:
-        if name != "tokyo-3":
+        if name not in abandoned_names:
             copy_directory(backup_directory / name, cluster.get_data_directory(name))
     cluster.cluster_file.write_text(backup_cluster_file)
     cluster.start_nodes(*list_node_names("london"))
+    if HAS_MAJORITY:
+        if not IS_CONTROL:
+            cluster.start_nodes(*abandoned_names)
+            wait_until(lambda: "was removed" in cluster.read_log("london-1"), "london learns of its removal")
+            time.sleep(3)
+        cluster.stop_nodes(*cluster.nodes)
+        for name in abandoned_names:
+            copy_directory(backup_directory / name, cluster.get_data_directory(name))
+        cluster.start_nodes(*node_names)
+        return check_london(cluster, "after-restore", content)
     if HAS_CRASH:
         cluster.start_nodes("tokyo-1", "tokyo-2")
         wait_until(lambda: are_sites_serving(cluster), "the restored sites serve")
@@ -71,6 +84,13 @@ def check_restore(cluster):
         # tokyo's copies have never served, so they obey the objection of tokyo-3 until it is emptied.
         cause = cluster.describe_site("london")
         report_result("first-check: london", cause, "london is waiting for tokyo", cause.startswith("london is waiting for tokyo"))
+        poll_until(lambda: "tokyo-3" in cluster.describe_site("tokyo"), 15)  # `status` prefers an objection once it has stood for 10 s.
+        cause = cluster.describe_site("tokyo")
+        report_result("first-check: tokyo's suspension", cause, "tokyo-3 has seen a state", "tokyo-3 has seen a state" in cause)
+        for site in SITE_NAMES:
+            actual = read_file(cluster.start_mount(f"{site}-reader", site) / "shot" / "saved")
+            report_result(f"first-check: a read at {site}", actual[:9], "errno 113")
+            cluster.stop_mount(f"{site}-reader")
 
     # The remedy of docs/backup.md, and `site accept-disks`.
     cluster.stop_nodes(*cluster.nodes)

@@ -8,6 +8,7 @@ answerRemovedNode asks such a removed node for a verdict, and the current nodes 
 --four-shards leaves the old machines without a majority of some shards. --two-sites adds vancouver. --move copies the current disks instead of restoring
 a backup. --paused pauses the two machines instead of killing them; only then are the current disks lost. --later-map gives the abandoned site map the higher
 version. --supervised restarts each node that exits. --no-restart leaves the rolling restart out. --control lets the old machines stay down.
+--earlier-restore runs the old machines on copies while tokyo-3 and tokyo-4 are down. The site may then wait until they are stopped, but must keep its disks.
 """
 import shutil
 import signal
@@ -20,12 +21,22 @@ from operator_common import IS_CONTROL, copy_directory, list_node_names, read_fi
 SITE_NAMES = ["tokyo"] + ["vancouver"] * ("--two-sites" in sys.argv)
 REMOVED_NODES, CURRENT_NODES = ["tokyo-1", "tokyo-2"], ["tokyo-3", "tokyo-4", "tokyo-5"]
 IS_PAUSED = "--paused" in sys.argv
+HAS_EARLIER_RESTORE = "--earlier-restore" in sys.argv
 ABANDONED_FLAGS = ["--cluster", "abandoned.toml", "--cert", "admin.pem"]
 
 
 def save_version(cluster, content):
     write_file(cluster.start_mount("tokyo-ws", "tokyo") / "saved", content)
     cluster.stop_mount("tokyo-ws")
+
+
+def restore_nodes(cluster, names):
+    for name in names:
+        copy_directory(cluster.directory / "backup" / name, cluster.get_data_directory(name))
+    cluster.start_nodes(*names)
+    if len(SITE_NAMES) == 1:
+        time.sleep(3)
+        cluster.run_admin_command("site", "accept-disks", "tokyo")
 
 
 def pause_old_machines(cluster):
@@ -54,8 +65,11 @@ def check_removed_nodes(cluster):
     cluster.stop_nodes(*names)
     copy_directory(cluster.directory / "data", backup)
     if "--move" not in sys.argv:
-        cluster.start_nodes(*names)
-        cluster.wait_until_healthy()
+        if HAS_EARLIER_RESTORE:
+            restore_nodes(cluster, [name for name in names if name not in ("tokyo-3", "tokyo-4")])
+        else:
+            cluster.start_nodes(*names)
+            cluster.wait_until_healthy()
         save_version(cluster, b"abandoned")
         for number in range(6, 18) if "--later-map" in sys.argv else ():
             cluster.run_command("node", "add", f"spare-{number}", "--site", "tokyo", "--address", cluster.allocate_addresses(1), *ABANDONED_FLAGS)
@@ -65,18 +79,13 @@ def check_removed_nodes(cluster):
             pause_old_machines(cluster)
         else:
             cluster.stop_nodes(*REMOVED_NODES, signal_number=signal.SIGKILL)
-        cluster.stop_nodes(*[name for name in names if name not in REMOVED_NODES])
+        cluster.stop_nodes(*[name for name in names if name in cluster.nodes])
 
     old_paths = [path for name in REMOVED_NODES for path in (cluster.get_data_directory(name), cluster.admin_directory / f"certs/{name}.pem.witness")]
     old_paths *= not IS_PAUSED
     for path in old_paths:
         path.rename(f"{path}.old")
-    for name in names:
-        copy_directory(backup / name, cluster.get_data_directory(name))
-    cluster.start_nodes(*names)
-    if len(SITE_NAMES) == 1:
-        time.sleep(3)
-        cluster.run_admin_command("site", "accept-disks", "tokyo")
+    restore_nodes(cluster, names)
     cluster.wait_until_healthy()
     for name in REMOVED_NODES:
         cluster.run_admin_command("node", "drain", name)
@@ -111,7 +120,9 @@ def check_removed_nodes(cluster):
                   [name for name, offset in log_offsets.items() if "under a new incarnation" in cluster.read_log(name)[offset:]], [])
     result = cluster.run_admin_command("status", check=False)
     print(result.stdout, result.stderr)
-    report_result("the saved file on a new mount", read_file(cluster.start_mount("tokyo-ws", "tokyo") / "saved"), b"current")
+    content = read_file(cluster.start_mount("tokyo-ws", "tokyo") / "saved")
+    is_waiting = HAS_EARLIER_RESTORE and "has seen a state" in result.stdout and str(content).startswith("errno 113")
+    report_result("the saved file on a new mount", content, b"current", content == b"current" or is_waiting)
     cluster.stop_mount("tokyo-ws")
     cluster.stop_nodes(*[name for name in cluster.nodes if name.startswith("tokyo")])
     cluster.start_nodes(*CURRENT_NODES)

@@ -49,6 +49,7 @@ type identity struct {
 	disk             DiskAssessment
 	verificationTime clock.Instant // from then on, the node does not wait for silent witnesses
 	isAccepted       bool          // an administrator vouches for the disk
+	wasCopied        bool          // pb.RaftNodeRecord.was_copied
 	hasServed        bool          // isServing has been true in this process
 	// isRejected means that an objection stands. The node then ignores all Raft messages.
 	isRejected                 bool
@@ -134,6 +135,7 @@ func (node *Node) checkVerdicts() {
 		node.renewIdentity()
 	case own.phase != phaseUnverified:
 	case node.isDiskConfirmed():
+		own.wasCopied = own.wasCopied || own.disk.IsSuspect
 		for _, remote := range node.peers {
 			if own.disk.IsSuspect {
 				remote.hasMissedRestore, remote.isRecordChanged = true, true

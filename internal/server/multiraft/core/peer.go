@@ -173,6 +173,7 @@ func (node *Node) dispatchEnvelope(remote *peer, envelope *pb.RaftEnvelope) {
 	}
 	for _, message := range envelope.Messages {
 		if local := node.findReplica(message.Group, message.To); local != nil && node.mayParticipate(message.Group) {
+			node.extendSiteHistory(remote.siteHistory)
 			local.receiveMessage(message)
 		}
 	}

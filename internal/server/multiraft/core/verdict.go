@@ -53,6 +53,10 @@ func (node *Node) hasRecentVerdict(remote *peer) bool {
 
 // isLeading reports whether remote serves now, without this node. Its own belief is no proof: it may have been paused during a restore.
 func (node *Node) isLeading(remote *peer) bool {
+	// If this disk may be from a restore too, nothing shows that the restore of a removed node is the later one.
+	if remote.isRemoved && (node.identity.wasCopied || node.identity.incarnation != founderIncarnation) {
+		return false
+	}
 	// If each has missed a restore of the other, the objection of a third node shows which restore was abandoned.
 	isOverruled := node.identity.isRejected && remote.verdict.GetHasMissedRestore()
 	return node.hasRecentVerdict(remote) && remote.verdict.IsServing && len(remote.verdict.LedGroups) > 0 &&
@@ -81,10 +85,12 @@ func (node *Node) checkIdentities(remote *peer, envelope *pb.RaftEnvelope) bool 
 	if own.getNextRunID() != own.runID {
 		return false // It has forgotten its peers, and must not agree with any before its own disk is superseded.
 	}
+	isOutdated := false
 	if envelope.NeedsVerdict || envelope.Verdict != nil {
 		remote.siteHistory = envelope.SiteHistory
 		remote.hasLastSiteRun = !own.isSiteHistoryCopied && containsLastRun(envelope.SiteHistory, own.siteHistory)
-		if !remote.isOutdated(envelope) && !haveDiverged(own.siteHistory, envelope.SiteHistory) {
+		isOutdated = remote.isOutdated(envelope) || node.hasServedWithout(remote) && areDisjoint(own.siteHistory, envelope.SiteHistory)
+		if !isOutdated && !haveDiverged(own.siteHistory, envelope.SiteHistory) {
 			remote.acceptedRunID = envelope.RunId
 		}
 	}
@@ -94,7 +100,7 @@ func (node *Node) checkIdentities(remote *peer, envelope *pb.RaftEnvelope) bool 
 		node.recordPeer(remote, envelope)
 	}
 	if envelope.NeedsVerdict {
-		node.sendVerdict(remote, envelope, !isAccepted && remote.isOutdated(envelope))
+		node.sendVerdict(remote, envelope, !isAccepted && isOutdated)
 	}
 	if envelope.Verdict != nil {
 		node.receiveVerdict(remote, envelope, isAccepted)

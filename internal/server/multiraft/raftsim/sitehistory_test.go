@@ -104,3 +104,47 @@ func TestLateCopyIgnoresANodeThatMissedTheRestore(t *testing.T) {
 		site.requireFounderIncarnation(1, 2, 4, 5)
 	})
 }
+
+func TestIdleNodeBringsNoAbandonedLogIntoARestoredSite(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 1)
+		site.serveInRuns([]uint64{1}, 1, 2, 3)
+		backup, _ := site.backUpSite()
+		site.serveInRuns([]uint64{1, 2}, 1, 2)
+		site.crashNodes(2)
+		site.swapDisk(1, backup[1], core.DiskAssessment{})
+		site.startNodes(2, 3)
+		site.waitForProgress(10 * time.Second)
+		site.crashNodes(2, 3)
+		site.startNodes(3)
+		restored := &pb.SiteHistory{Tick: 2, Runs: []*pb.SiteRun{{Id: 1, FirstTick: 1}, {Id: 3, FirstTick: 2}}}
+		if site.GetMachine(3).Process.Raft.SharesSiteHistory(restored) {
+			t.Fatal("node 3 has the entries of run 2, and accepts a history without that run")
+		}
+	})
+}
+
+func TestRestoredNodeRefusesADiskWhoseRunsAllFollowItsOwn(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 1)
+		site.serveInRuns([]uint64{1}, 1, 2, 3)
+		backup, expectBackup := site.backUpSite()
+		site.serveInRuns([]uint64{1, 2}, 2, 3)
+		truncated := &pb.SiteHistory{Tick: 100, Runs: []*pb.SiteRun{{Id: 100, FirstTick: 100}}}
+		site.GetMachine(3).Process.Raft.RecordSiteHistory(site.getStatus(3).Incarnation, truncated)
+		site.loop.RunFor(time.Second)
+		site.crashNodes(3)
+		site.swapDisk(1, backup[1], suspectDisk)
+		site.swapDisk(2, backup[2], suspectDisk)
+		expectBackup()
+		site.serveInRuns([]uint64{1, 3}, 1, 2)
+		site.crashNodes(2)
+		site.startNodes(3)
+		if site.loop.RunFor(8 * time.Second); site.getStatus(3).IsVerified {
+			t.Fatal("the abandoned disk of node 3 is confirmed")
+		}
+		site.startNodes(2)
+		site.waitForConvergence()
+		site.requireFounderIncarnation(1, 2)
+	})
+}
