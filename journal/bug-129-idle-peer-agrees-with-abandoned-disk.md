@@ -12,10 +12,20 @@ Rejected: refusing each peer that has run since a copy's record of it. After a m
 
 **Cost.** Up to 1 KB per verdict, and one log batch per leader of the site map group. In the tester's case the site waits for its crashed node.
 
-**What remains.** Such a pair still agrees if one of its disks has stored no run since the backup: it has last served under an earlier release, or only while the site map group had no leader.
-It can also agree if one history has had 64 runs since the backup. Neither was tried on real processes; docs/backup.md lists both with [bug 106](bug-106-old-disks.md).
-Histories are compared only when a node accepts a run. In a simulation, a late copy that had not served yet agreed with an abandoned disk that the serving nodes could not reach.
-Ending that agreement later does not suffice, because the abandoned node may take over the other history by then; I removed that attempt.
+**Three more cases**, which a fixer (a model) took from the first fix's list of limits.
+
+- A late copy took the log of an abandoned disk while the restored nodes were down, and then passed it on to them. It had not served, so it had stored no run.
+  A disk now also stores the history of each peer whose Raft messages it uses, which ends its agreement with peers that have diverged from that.
+  An earlier attempt only ended the agreement, and failed because the abandoned node took over the other history. Now only a renewal replaces a history by a diverged one.
+- Nodes served without a leader of the site map group, and so without a run. A change that was saved after the restore was lost. An admission now needs a run.
+  Cost: a site that restarts without a majority of that group waits for it, or for `site accept-disks` and 10 s.
+- Histories that are 64 runs apart cannot be compared. A copy that has served without such a peer now objects to it. Cost: a copy that starts that late is rebuilt, and cannot complete a majority.
+
+`operator/idle_node_relays_abandoned_log --late-copy` and `operator/abandoned_node_served_without_map_leader` show the first two on Linux 7.3.0, and pass with the fix.
+`TestIdleNodeBringsNoAbandonedLogIntoARestoredSite` covers the first, and `TestRestoredNodeRefusesADiskWhoseRunsAllFollowItsOwn` the third, which was not tried on real processes.
+
+**What remains.** A disk has no run if it has last served under an earlier release, or after `site accept-disks` without a leader of the site map group. It also stores a run only just after its admission.
+These are from reading; docs/backup.md lists the first two with [bug 106](bug-106-old-disks.md).
 
 **Tests.** Without the comparison, replicas apply different commands in `TestNodeThatMissedARestoreFormsNoMajorityWithAPeerThatWasDown`.
 `operator/node_that_missed_restore_agrees_with_idle_peer` fails before the fix and passes with it, on Linux 7.3.

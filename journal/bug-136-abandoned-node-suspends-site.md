@@ -13,8 +13,9 @@ Rejected: ignoring such an answer. A site that was really removed gets the same 
 
 **Cost.** A removed site learns of that only from a site whose map group has a leader. One commit per question.
 
-**What remains.** An abandoned majority that answers before the restored sites have ever confirmed each other is still believed for good; the restore must then be repeated. This is from reading.
+**A second case.** An abandoned majority that answered before the restored sites had confirmed each other was believed for good. A stored removal is now withdrawn if all other sites agree with the site's history at its start,
+which no site does that has removed it. Cost: a removed site that starts in isolation names that cause after 10 s, and serves nothing meanwhile. The script shows this with `--majority`.
 
 **Tests.** `TestNodeThatMissedARestoreReportsNoSiteRemoval`, `TestSiteRemovalByAnAbandonedMajorityIsNotStored` and `operator/abandoned_node_suspends_restored_site` fail without the fix and pass with it, on Linux 7.3.0.
 With `--no-crash`, the tester's first check expected london to serve while tokyo-3 objects to copies that have never served. Those look like a start on outdated disks, and must obey.
-That check now expects london to wait for tokyo. The second, after tokyo-3 was emptied, is unchanged.
+That check now expects london to wait for tokyo, `status` to name tokyo-3 as the cause of tokyo's suspension, and both sites to refuse reads. The second, after tokyo-3 was emptied, is unchanged.

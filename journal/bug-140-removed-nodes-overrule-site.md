@@ -11,6 +11,8 @@ It still sends its own verdict, so the old machines stop serving.
 
 **Cost.** None.
 
-**What remains.** An old machine also sets that field if its disk is from an earlier restore, and has recorded no state of this node since. It is then obeyed. This is from reading.
+**What remains (open).** An old machine also sets that field if its disk is from an earlier restore, and has recorded no state of this node since. It is then obeyed, and the site is suspended until the old machines
+are stopped and its nodes restarted. The script shows this with `--earlier-restore`, on Linux 7.3.0. Both sides are then restores of one backup, and their disks do not record which was later:
+ignoring the objection would let the abandoned nodes of bug 137 serve on. A disk that was ever a copy, or was rebuilt, is now never given up for a removed node.
 
 **Tests.** `TestRemovedNodesThatMissedARestoreDoNotSuspendTheSite` and `operator/removed_abandoned_nodes_overrule_site`, also with `--paused`, fail without the fix and pass with it, on Linux 7.3.0.

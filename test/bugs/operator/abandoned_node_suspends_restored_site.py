@@ -63,6 +63,8 @@ def check_restore(cluster):
         for name in abandoned_names:
             copy_directory(backup_directory / name, cluster.get_data_directory(name))
         cluster.start_nodes(*node_names)
+        time.sleep(4)
+        cluster.run_admin_command("site", "accept-disks", "tokyo", check=False)  # tokyo has served alone since the backup.
         return check_london(cluster, "after-restore", content)
     if HAS_CRASH:
         cluster.start_nodes("tokyo-1", "tokyo-2")

@@ -8,7 +8,7 @@ answerRemovedNode asks such a removed node for a verdict, and the current nodes 
 --four-shards leaves the old machines without a majority of some shards. --two-sites adds vancouver. --move copies the current disks instead of restoring
 a backup. --paused pauses the two machines instead of killing them; only then are the current disks lost. --later-map gives the abandoned site map the higher
 version. --supervised restarts each node that exits. --no-restart leaves the rolling restart out. --control lets the old machines stay down.
---earlier-restore runs the old machines on copies while tokyo-3 and tokyo-4 are down. The site may then wait until they are stopped, but must keep its disks.
+--earlier-restore runs the old machines on copies while tokyo-3 and tokyo-4 are down.
 """
 import shutil
 import signal
@@ -120,9 +120,7 @@ def check_removed_nodes(cluster):
                   [name for name, offset in log_offsets.items() if "under a new incarnation" in cluster.read_log(name)[offset:]], [])
     result = cluster.run_admin_command("status", check=False)
     print(result.stdout, result.stderr)
-    content = read_file(cluster.start_mount("tokyo-ws", "tokyo") / "saved")
-    is_waiting = HAS_EARLIER_RESTORE and "has seen a state" in result.stdout and str(content).startswith("errno 113")
-    report_result("the saved file on a new mount", content, b"current", content == b"current" or is_waiting)
+    report_result("the saved file on a new mount", read_file(cluster.start_mount("tokyo-ws", "tokyo") / "saved"), b"current")
     cluster.stop_mount("tokyo-ws")
     cluster.stop_nodes(*[name for name in cluster.nodes if name.startswith("tokyo")])
     cluster.start_nodes(*CURRENT_NODES)
