@@ -23,3 +23,6 @@ Two mutants were no longer caught after the fixes of 602 and 604. `recall-outsid
 `TestChangingDirectoryIsListedAndMoved` now requires that the first release succeeds, because one of eight attempts did so by chance without the safeguard.
 
 The tests of `internal/mount/volume` ran out of descriptors in one run on 32 cores: 32 clusters in one process have 17,000 or more. The count falls again as they end, so nothing leaks. They now run 16 at a time.
+
+The README's test command ran once on 2 cores of a busy machine, at acd14f0 on Linux 7.3.0. `./test` took 50 of its 60 minutes. Only `TestPromisesHoldUnderEveryFault` failed: during one pause of a node per site,
+the failovers of all three sites took over 3.5 s, and 626 calls were refused. The logs show no cause; starvation (bug 609) is a guess.
