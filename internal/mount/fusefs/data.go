@@ -89,7 +89,8 @@ func (fs *fileSystem) writeFile(request request, continuation *volume.Continuati
 		ctx = volume.WithSynchronousChange(ctx)
 	}
 	write := fs.cache.BeginWrite(request.id, request.Pid, input.Offset, len(data), input.Flags&syscall.O_APPEND != 0)
-	write.IsRaiseDelayed = volume.MayContinueWrite(ctx) || input.Flags&syscall.O_DSYNC != 0
+	write.NeedsCommit = input.Flags&syscall.O_DSYNC != 0 // It comes from the descriptor or RWF_DSYNC. No FSYNC follows a direct write.
+	write.IsRaiseDelayed = volume.MayContinueWrite(ctx) || write.NeedsCommit
 	offset, err := fs.storeWrite(volume.WithWriteHook(ctx, write), request, input, data, write)
 	if err != nil {
 		data = nil
@@ -102,8 +103,10 @@ func (fs *fileSystem) writeFile(request request, continuation *volume.Continuati
 	if write.Call != nil {
 		request.SetDeadline(time.Time{}, write.Call.RecordReply)
 	}
-	if err == nil && input.Flags&syscall.O_DSYNC != 0 { // It comes from the descriptor or RWF_DSYNC. No FSYNC follows a direct write.
-		err = handle.Sync(ctx)
+	if err == nil && write.NeedsCommit {
+		if err = handle.Sync(ctx); err == nil {
+			write.RecordCommit()
+		}
 	}
 	return err
 }

@@ -22,6 +22,10 @@ type Write struct {
 	isPrepared, isWrittenThrough bool
 	// IsRaiseDelayed states that another part or a commit may precede the end of the call, at which the kernel raises its size. It is set before Finish.
 	IsRaiseDelayed bool
+	// NeedsCommit states that the request can still fail after Finish, which leaves the kernel's size. It is set before Finish.
+	NeedsCommit bool
+	// committedEnd, unless it is 0, is the lowest size that the kernel has after RecordCommit.
+	committedEnd uint64
 	// Call is set by Finish if the bytes went to another offset than the kernel's.
 	Call *LockedCall
 	// hasLock states that the kernel holds the inode's lock until it has applied the result.
@@ -174,6 +178,11 @@ func (write *Write) Finish(offset uint64, length int) {
 	}
 }
 
+// RecordCommit follows Finish if the request of a write with NeedsCommit succeeds.
+func (write *Write) RecordCommit() {
+	write.cache.updateNode(write.file, func(node *node) { node.pages.size.readable.removeSizesBelow(write.committedEnd) })
+}
+
 // FinishExtension records that the kernel raises its size to size after the reply, which is 0 after a failure. Recent kernels
 // then wait for each READ in the new range and ignore all sizes meanwhile, as they do after a truncation.
 func (write *Write) FinishExtension(size uint64) {
@@ -205,7 +214,9 @@ func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) (mu
 			pages.version.isBuffered, pages.restoration.delay, pages.size.ownChangeCount = true, 0, cache.invalidationCount.Add(1)
 			// An asynchronous write holds the lock only if it was an extension when it was submitted.
 			hasLock := write.hasLock || !pages.size.mayHaveReached(kernelEnd)
-			if mustRaise = pages.size.recordWrite(kernelEnd, write.receivedAt, isMisplaced, write.IsRaiseDelayed) && pages.userCount > 0; hasLock {
+			if mustRaise = pages.size.recordWrite(kernelEnd, write.receivedAt, isMisplaced, write.IsRaiseDelayed) && pages.userCount > 0; hasLock && write.NeedsCommit {
+				write.committedEnd = kernelEnd
+			} else if hasLock {
 				pages.size.readable.removeSizesBelow(kernelEnd)
 			}
 			loweringCount = pages.size.loweringCount

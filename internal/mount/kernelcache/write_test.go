@@ -183,3 +183,15 @@ func TestSizeIsRaisedBeforeAStatWhileTheKernelDelaysThat(t *testing.T) {
 		})
 	}
 }
+
+func TestPreviousSizeStaysReadableUnlessTheWriteIsCommitted(t *testing.T) {
+	file := openLeasedFile(100)
+	write := file.cache.BeginWrite(file.id, 0, 100, 10, true)
+	write.NeedsCommit, write.IsRaiseDelayed = true, true
+	if write.Finish(100, 10); !file.cache.MayHaveReadSize(file.id, 100) {
+		t.Error("MayHaveReadSize(100) is false before RecordCommit, expected true")
+	}
+	if write.RecordCommit(); file.cache.MayHaveReadSize(file.id, 100) {
+		t.Error("MayHaveReadSize(100) is true after RecordCommit, expected false")
+	}
+}

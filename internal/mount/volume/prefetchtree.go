@@ -7,8 +7,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
@@ -107,7 +109,7 @@ func (run *treePrefetch) warmExtents(ctx context.Context, inode *pb.Inode) error
 		unslicedBytes -= uint64(slice.Length)
 		err := run.startTask(func() error {
 			defer run.markDone(0, uint64(slice.Length))
-			return run.convertWarmError(ctx, inode.Id, run.extents.AddSlice(ctx, slice))
+			return run.warmSlice(ctx, inode.Id, slice)
 		})
 		if err != nil {
 			return err
@@ -117,12 +119,24 @@ func (run *treePrefetch) warmExtents(ctx context.Context, inode *pb.Inode) error
 	return nil
 }
 
-// convertWarmError ignores an extent that a change of file has freed.
+// warmSlice ignores an extent that a change of file has freed. A missing extent that file still has is lost.
+func (run *treePrefetch) warmSlice(ctx context.Context, file uint64, slice *pb.Slice) error {
+	warmErr := run.extents.AddSlice(ctx, slice)
+	if errors.Is(warmErr, extentrpc.ErrNotFound) {
+		view, err := run.volume.readView(ctx, file, session.Query{Uncached: true})
+		if errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT) {
+			return nil
+		}
+		if err != nil || !slices.ContainsFunc(view.Inode.Slices, func(current *pb.Slice) bool { return proto.Equal(current.Extent, slice.Extent) }) {
+			return err
+		}
+		warmErr = fmt.Errorf("no running node has the bytes of %s: %w", run.volume.session.FormatPath(file), warmErr)
+	}
+	return run.convertWarmError(ctx, file, warmErr)
+}
+
 func (run *treePrefetch) convertWarmError(ctx context.Context, file uint64, err error) error {
-	switch {
-	case errors.Is(err, extentrpc.ErrNotFound):
-		return nil
-	case errors.Is(err, extentclient.ErrCacheTooSmall):
+	if errors.Is(err, extentclient.ErrCacheTooSmall) {
 		return err
 	}
 	return run.volume.convertExtentError(ctx, file, err)

@@ -168,6 +168,19 @@ func TestContinuousWriterDoesNotKeepDeadExtents(t *testing.T) {
 	own.requireContent(handle.GetFile(), content)
 }
 
+func TestPrefetchSkipsFreedExtents(t *testing.T) {
+	_, owner, reader := startSmallSite(t, nil)
+	directory := owner.makeDirectory("tree")
+	files := owner.saveFiles(directory, 2, 1<<20)
+	requireErrno(t, owner.Unlink(t.Context(), &pb.Credentials{}, directory, "1"), 0)
+	freedSlice := owner.inspectInode(files[0]).Slices[0].CloneVT()
+	freedSlice.Extent.Sequence += 1 << 20
+	run := &treePrefetch{walk: &walk{volume: reader.Volume}, extents: reader.config.Connection.GetExtentClient().NewWarmSet()}
+	for _, id := range files {
+		requireErrno(t, run.warmSlice(t.Context(), id, freedSlice), 0)
+	}
+}
+
 func TestPrefetchFailsUnlessTheDataFits(t *testing.T) {
 	_, large, small := startSmallSite(t, func(config *node.Config) { config.CacheBytes, config.MetadataCacheBytes = 4<<20, 2<<20 })
 	for _, test := range []struct {

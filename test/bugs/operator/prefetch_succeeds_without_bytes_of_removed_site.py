@@ -3,6 +3,7 @@
 A node that caches extents of a removed site is down. Two answers of "not found" make those extents lost, and prefetch skips them as freed.
 
 --lost caches nothing and stops no node, so the bytes are really lost. --control stops no node.
+--errno also checks that no read gives EIO for the bytes of the stopped node.
 """
 from operator_common import *
 
@@ -31,6 +32,8 @@ def run_prefetch_after_removal(cluster):
     errors = [actual[:40] for path in paths if (actual := read_file(tokyo / path)) != content]
     print("read errors:", set(errors))
     report_result("unreadable files after a successful prefetch", 0 if result.returncode else len(errors), 0)
+    if "--errno" in sys.argv:
+        report_result("reads with EIO", sum("errno 5 " in str(error) for error in errors), 0)
     cluster.start_nodes(*stopped_names)
     cluster.wait_until_healthy()
     print("readable files with all nodes:", sum(read_file(tokyo / path) == content for path in paths))
