@@ -23,3 +23,6 @@ a connection that has lost its lock fails the commits of the others until it end
 
 **Tests** (Linux 7.3.0-fc-v892): `TestMutationChecksItsPreconditionAgainAfterARemoteWrite`, `TestWriteChecksItsPreconditionUnderTheLease`, `clients/sqlite_journal_of_lost_lock_undoes_commit`,
 and `clients/sqlite_with_lost_lock_changes_other_journal`, whose four journal modes all failed before.
+
+**A regression**, found by the independent tester of the late fixes (a model). The record of an open file description's lock outlived its release, so after its loss the process could write no journal again
+(`history/closed_descriptor_lock_fails_journal_writes`). The release now removes it.

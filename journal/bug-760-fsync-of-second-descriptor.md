@@ -14,6 +14,7 @@ Writes and `close` of other descriptors still succeed. Two differences from Linu
 The record after a refused `close` is separate, because it outlives the file's handles and only an `fsync` can report it.
 
 **Second fix.** The independent tester of the fix (a model) showed that the `exec` of `sync FILE` consumed the report, by closing its copy of the descriptor. A `close` now counts only once it proves to be the last.
+So a repeated save fails once if a forked child or a mapping still has the old descriptor's file.
 
 **Open.** Nobody sees the result of a last close by `dup2` or by a process's exit (`history/exec_consumes_report_of_lost_write --replace`). Left to try: keep each loss until an `fsync` reports it, as after a refused `close`.
 A repeated save would then fail once, which the checkers would have to accept.

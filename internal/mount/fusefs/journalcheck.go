@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -120,6 +121,16 @@ func (checks *journalChecks) removeLock(file, owner uint64) {
 // recordRefusal must precede the reply to a LOOKUP or GETATTR that is refused.
 func (checks *journalChecks) recordRefusal(request request) {
 	checks.refusals.Add(request.Pid, checks.eventCount.Add(1))
+}
+
+// removeHandleLocks precedes the release of handle, which ends the locks of its open file description without a request.
+func (checks *journalChecks) removeHandleLocks(file uint64, handle Handle) {
+	checks.mutex.Lock()
+	defer checks.mutex.Unlock()
+	maps.DeleteFunc(checks.locks[file], func(_ uint64, lock *sharedLock) bool { return lock.handle == handle })
+	if len(checks.locks[file]) == 0 {
+		delete(checks.locks, file)
+	}
 }
 
 // listUnverified returns the locks on file whose holders have not used it yet, by lock owner.

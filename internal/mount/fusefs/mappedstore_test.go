@@ -182,9 +182,8 @@ func TestRecallAtTheEndOfATruncationFailsNoPageFault(t *testing.T) {
 	})
 }
 
-// The change of times stands for each drop that no recall has caused.
+// The change of times stands for each drop that no recall has caused. A child process of a parallel test would write the page back too early.
 func TestUnmappingPublishesTheStoresThatAnOwnDropHasTaken(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	path := mount.addFile("file", "old")
 	mapping, err := unix.Mmap(int(mount.openFile("file", os.O_RDWR).Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

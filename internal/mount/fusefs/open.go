@@ -181,6 +181,7 @@ func (fs *fileSystem) releaseFile(request request) error {
 	if file.kind.MayStore {
 		fs.mappings.RemoveHandle(request.id, file.handle)
 	}
+	fs.journals.removeHandleLocks(request.id, file.handle)
 	if err := file.handle.Release(uninterruptible); err != nil {
 		fs.logger.Warn("cannot release a closed file", "file", fragment.Format(request.id), "error", err)
 	}
