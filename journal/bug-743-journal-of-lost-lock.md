@@ -26,3 +26,6 @@ and `clients/sqlite_with_lost_lock_changes_other_journal`, whose four journal mo
 
 **A regression**, found by the independent tester of the late fixes (a model). The record of an open file description's lock outlived its release, so after its loss the process could write no journal again
 (`history/closed_descriptor_lock_fails_journal_writes`). The release now removes it.
+
+**A gap**, found by the same tester. SQLite for Windows unlocks the shared range before each upgrade, which removed the record, so a rollback after a failed upgrade could remove the next holder's journal
+(`clients/samba_failed_upgrade_ends_journal_fence`, which sends those requests itself). The record now outlasts an unlock of exactly that range.

@@ -48,6 +48,8 @@ type sharedLock struct {
 	isVerified atomic.Bool
 	// upgradeNumber is the event of the latest upgrade to an exclusive lock, or 0. It requires journalChecks.mutex.
 	upgradeNumber uint64
+	// isUnlocked states that the record only protects the journals. It requires journalChecks.mutex.
+	isUnlocked bool
 }
 
 func (lock *sharedLock) isHeldBy(thread uint32) bool {
@@ -70,6 +72,8 @@ func (fs *fileSystem) recordLockResult(request request, lock *pb.Lock, err error
 	hasSharedRange := lock.Start == sqliteSharedStart && lock.End == sqliteSharedEnd
 	switch {
 	case fragment.IsSealed(request.id), lock.IsFlock || lock.Start > sqliteSharedStart || lock.End < sqliteSharedEnd:
+	case lock.Type == pb.LockType_LOCK_TYPE_UNLOCK && hasSharedRange:
+		fs.journals.recordRangeUnlock(request.id, lock.Owner)
 	case lock.Type == pb.LockType_LOCK_TYPE_UNLOCK:
 		fs.journals.removeLock(request.id, lock.Owner)
 	case err == nil && lock.Type == pb.LockType_LOCK_TYPE_SHARED && hasSharedRange:
@@ -91,7 +95,7 @@ func (checks *journalChecks) addLock(request request, lock *pb.Lock, handle Hand
 	defer checks.mutex.Unlock()
 	if checks.locks[request.id] == nil {
 		checks.locks[request.id] = map[uint64]*sharedLock{}
-	} else if held := checks.locks[request.id][lock.Owner]; held != nil {
+	} else if held := checks.locks[request.id][lock.Owner]; held != nil && !held.isUnlocked {
 		if refusal, _ := checks.refusals.Peek(request.Pid); held.upgradeNumber == 0 || refusal < held.upgradeNumber {
 			return false
 		}
@@ -107,7 +111,18 @@ func (checks *journalChecks) addLock(request request, lock *pb.Lock, handle Hand
 func (checks *journalChecks) hasLock(file, owner uint64) bool {
 	checks.mutex.RLock()
 	defer checks.mutex.RUnlock()
-	return checks.locks[file][owner] != nil
+	lock := checks.locks[file][owner]
+	return lock != nil && !lock.isUnlocked
+}
+
+// recordRangeUnlock keeps the record, because SQLite for Windows unlocks the shared range within a transaction, before each upgrade.
+func (checks *journalChecks) recordRangeUnlock(file, owner uint64) {
+	checks.mutex.Lock()
+	defer checks.mutex.Unlock()
+	if lock := checks.locks[file][owner]; lock != nil {
+		lock.isUnlocked, lock.upgradeNumber = true, 0
+		lock.isVerified.Store(true)
+	}
 }
 
 func (checks *journalChecks) removeLock(file, owner uint64) {
