@@ -13,7 +13,8 @@ It still sends its own verdict, so the old machines stop serving.
 
 **What remains (open).** An old machine also sets that field if its disk is from an earlier restore, and has recorded no state of this node since. It is then obeyed, and the site is suspended until the old machines
 are stopped and its nodes restarted. The script shows this with `--earlier-restore`, on Linux 7.3.0. Both sides are then restores of one backup, and their disks do not record which was later:
-ignoring the objection would let the abandoned nodes of bug 137 serve on. A disk that was ever a copy, or was rebuilt, is now never given up for a removed node.
-With `--earlier-restore --paused`, two current nodes gave up their disks before that change, and the saved file stayed unreadable. Cost: such a disk that has really missed a restore may have to be emptied by hand.
+ignoring the objection would let the abandoned nodes of bug 137 serve on.
+With `--earlier-restore --paused`, two current nodes give up their disks, and the saved file stays unreadable, even after a restart without the old machines.
+A rule that never gave up a copied or rebuilt disk for a removed node prevented that loss. It caused [bug 142](bug-142-copied-nodes-serve-abandoned-history.md), and was removed.
 
 **Tests.** `TestRemovedNodesThatMissedARestoreDoNotSuspendTheSite` and `operator/removed_abandoned_nodes_overrule_site`, also with `--paused`, fail without the fix and pass with it, on Linux 7.3.0.

@@ -640,10 +640,8 @@ type RaftNodeRecord struct {
 	Peers []*RaftPeerRecord `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
 	// runs, if not empty, replaces the latest runs of this incarnation, oldest first.
 	Runs []*RaftRun `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"`
-	// site_history accompanies runs. It is the last one that this incarnation has served in or taken Raft messages from, if any.
-	SiteHistory *SiteHistory `protobuf:"bytes,6,opt,name=site_history,json=siteHistory,proto3" json:"site_history,omitempty"`
-	// was_copied means that the disk has once started its replicas as a copy.
-	WasCopied     bool `protobuf:"varint,7,opt,name=was_copied,json=wasCopied,proto3" json:"was_copied,omitempty"`
+	// site_history accompanies runs. It is the last one that this incarnation has served in, if any.
+	SiteHistory   *SiteHistory `protobuf:"bytes,6,opt,name=site_history,json=siteHistory,proto3" json:"site_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,13 +716,6 @@ func (x *RaftNodeRecord) GetSiteHistory() *SiteHistory {
 		return x.SiteHistory
 	}
 	return nil
-}
-
-func (x *RaftNodeRecord) GetWasCopied() bool {
-	if x != nil {
-		return x.WasCopied
-	}
-	return false
 }
 
 // RaftMessage carries a raftpb.Message.
@@ -1708,7 +1699,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x11served_generation\x18\a \x01(\x04R\x10servedGeneration\"D\n" +
 	"\aRaftRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
-	"\x10start_generation\x18\x02 \x01(\x04R\x0fstartGeneration\"\xa7\x02\n" +
+	"\x10start_generation\x18\x02 \x01(\x04R\x0fstartGeneration\"\x88\x02\n" +
 	"\x0eRaftNodeRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1e\n" +
 	"\n" +
@@ -1717,9 +1708,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x10site_fingerprint\x18\x03 \x01(\x06R\x0fsiteFingerprint\x12,\n" +
 	"\x05peers\x18\x04 \x03(\v2\x16.roamfs.RaftPeerRecordR\x05peers\x12#\n" +
 	"\x04runs\x18\x05 \x03(\v2\x0f.roamfs.RaftRunR\x04runs\x126\n" +
-	"\fsite_history\x18\x06 \x01(\v2\x13.roamfs.SiteHistoryR\vsiteHistory\x12\x1d\n" +
-	"\n" +
-	"was_copied\x18\a \x01(\bR\twasCopied\"\xc3\x02\n" +
+	"\fsite_history\x18\x06 \x01(\v2\x13.roamfs.SiteHistoryR\vsiteHistory\"\xc3\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +

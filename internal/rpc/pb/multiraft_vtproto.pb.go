@@ -210,7 +210,6 @@ func (m *RaftNodeRecord) CloneVT() *RaftNodeRecord {
 	r.Generation = m.Generation
 	r.SiteFingerprint = m.SiteFingerprint
 	r.SiteHistory = m.SiteHistory.CloneVT()
-	r.WasCopied = m.WasCopied
 	if rhs := m.Peers; rhs != nil {
 		tmpContainer := make([]*RaftPeerRecord, len(rhs))
 		for k, v := range rhs {
@@ -1051,16 +1050,6 @@ func (m *RaftNodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.WasCopied {
-		i--
-		if m.WasCopied {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.SiteHistory != nil {
 		size, err := m.SiteHistory.MarshalToSizedBufferVT(dAtA[:i])
@@ -2186,9 +2175,6 @@ func (m *RaftNodeRecord) SizeVT() (n int) {
 	if m.SiteHistory != nil {
 		l = m.SiteHistory.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.WasCopied {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3884,26 +3870,6 @@ func (m *RaftNodeRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasCopied", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WasCopied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7388,26 +7354,6 @@ func (m *RaftNodeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasCopied", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WasCopied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

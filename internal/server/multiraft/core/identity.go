@@ -49,7 +49,6 @@ type identity struct {
 	disk             DiskAssessment
 	verificationTime clock.Instant // from then on, the node does not wait for silent witnesses
 	isAccepted       bool          // an administrator vouches for the disk
-	wasCopied        bool          // pb.RaftNodeRecord.was_copied
 	hasServed        bool          // isServing has been true in this process
 	// isRejected means that an objection stands. The node then ignores all Raft messages.
 	isRejected                 bool
@@ -135,7 +134,6 @@ func (node *Node) checkVerdicts() {
 		node.renewIdentity()
 	case own.phase != phaseUnverified:
 	case node.isDiskConfirmed():
-		own.wasCopied = own.wasCopied || own.disk.IsSuspect
 		for _, remote := range node.peers {
 			if own.disk.IsSuspect {
 				remote.hasMissedRestore, remote.isRecordChanged = true, true
@@ -265,7 +263,7 @@ func (node *Node) mayRenew() bool {
 		}
 		verdict := remote.verdict
 		neededGroups = append(neededGroups, verdict.VoterGroups...)
-		if node.isLeading(remote) && (remote.hasConflict || !node.isVerified()) {
+		if node.isRenewalSource(remote) {
 			hasServingPeer = true
 			for _, group := range verdict.LedGroups {
 				isLed[group] = true
@@ -273,6 +271,11 @@ func (node *Node) mayRenew() bool {
 		}
 	}
 	return hasServingPeer && node.config.HasCurrentPlacements() && !slices.ContainsFunc(neededGroups, func(group uint32) bool { return !isLed[group] })
+}
+
+// isRenewalSource reports whether remote leads in the history that a new incarnation would join.
+func (node *Node) isRenewalSource(remote *peer) bool {
+	return node.isLeading(remote) && (remote.hasConflict || !node.isVerified())
 }
 
 // listOwnGroups returns the groups that are stored or placed on this node.
@@ -330,6 +333,11 @@ func (node *Node) bootstrapSite() {
 // renewIdentity gives up all replica IDs. Their rows stay until their groups have removed them. It also
 // forgets the peers, because their records may be from an abandoned history.
 func (node *Node) renewIdentity() {
+	// Without a site history, the new incarnation would agree with a peer that still serves in the abandoned one.
+	var siteHistory *pb.SiteHistory
+	if index := slices.IndexFunc(node.peers, node.isRenewalSource); index >= 0 {
+		siteHistory = node.peers[index].siteHistory
+	}
 	node.stopReplicas()
 	for _, group := range node.groups {
 		group.recovered = nil
@@ -343,7 +351,7 @@ func (node *Node) renewIdentity() {
 	}
 	counter := seenIncarnation>>incarnationCounterShift + 1
 	own.phase, own.nextIncarnation = phaseRenewing, counter<<incarnationCounterShift|uint64(node.random.Uint32())
-	own.nextRuns, own.siteHistory, own.areRunsChanged = appendRun(nil, node.random.Uint64(), own.generation), nil, true
+	own.nextRuns, own.siteHistory, own.areRunsChanged = appendRun(nil, node.random.Uint64(), own.generation), siteHistory, true
 	node.config.Logger.Info("joining the site under a new incarnation", "incarnation", own.nextIncarnation)
 	node.config.OnIdentityChange()
 }

@@ -90,7 +90,7 @@ func (recovery *Recovery) restoreNode(node *Node) error {
 		incarnation: recovery.node.Incarnation, nextIncarnation: recovery.node.Incarnation,
 		generation: recovery.node.Generation, startGeneration: recovery.node.Generation,
 		runID: node.random.Uint64(), siteFingerprint: cmp.Or(recovery.node.SiteFingerprint, computeSiteFingerprint(node.config.InitialGroups)),
-		verificationTime: node.now.Add(verificationTimeout), isInconsistent: recovery.isInconsistent(), wasCopied: recovery.node.WasCopied,
+		verificationTime: node.now.Add(verificationTimeout), isInconsistent: recovery.isInconsistent(),
 	}
 	own := &node.identity
 	own.disk = node.config.AssessDisk(DiskHistory{own.incarnation, own.generation, recovery.runs})

@@ -53,10 +53,6 @@ func (node *Node) hasRecentVerdict(remote *peer) bool {
 
 // isLeading reports whether remote serves now, without this node. Its own belief is no proof: it may have been paused during a restore.
 func (node *Node) isLeading(remote *peer) bool {
-	// If this disk may be from a restore too, nothing shows that the restore of a removed node is the later one.
-	if remote.isRemoved && (node.identity.wasCopied || node.identity.incarnation != founderIncarnation) {
-		return false
-	}
 	// If each has missed a restore of the other, the objection of a third node shows which restore was abandoned.
 	isOverruled := node.identity.isRejected && remote.verdict.GetHasMissedRestore()
 	return node.hasRecentVerdict(remote) && remote.verdict.IsServing && len(remote.verdict.LedGroups) > 0 &&

@@ -96,7 +96,7 @@ func (node *Node) startWrite() {
 
 func (node *Node) takeNodeRecord() *pb.RaftNodeRecord {
 	own := &node.identity
-	record := &pb.RaftNodeRecord{Incarnation: own.nextIncarnation, Generation: own.generation + 1, SiteFingerprint: own.siteFingerprint, WasCopied: own.wasCopied}
+	record := &pb.RaftNodeRecord{Incarnation: own.nextIncarnation, Generation: own.generation + 1, SiteFingerprint: own.siteFingerprint}
 	if own.areRunsChanged {
 		record.Runs, record.SiteHistory, own.areRunsChanged = own.nextRuns, own.siteHistory, false
 	}

@@ -148,3 +148,20 @@ func TestRestoredNodeRefusesADiskWhoseRunsAllFollowItsOwn(t *testing.T) {
 		site.requireFounderIncarnation(1, 2)
 	})
 }
+
+func TestRebuiltNodeRefusesItsAbandonedHistoryBeforeItServes(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 1)
+		site.serveInRuns([]uint64{1}, 1, 2, 3)
+		site.restoreSite(func() { site.serveInRuns([]uint64{1, 2}, 1, 2, 3) }, 1, 2)
+		site.serveInRuns([]uint64{1, 3}, 1, 2)
+		site.startNodes(3)
+		previousIncarnation := site.getStatus(3).Incarnation
+		site.waitUntil("the renewal of node 3", 30*time.Second, func() bool { return site.getStatus(3).Incarnation != previousIncarnation })
+		abandoned := &pb.SiteHistory{Tick: 2, Runs: []*pb.SiteRun{{Id: 1, FirstTick: 1}, {Id: 2, FirstTick: 2}}}
+		if site.GetMachine(3).Process.Raft.SharesSiteHistory(abandoned) {
+			t.Fatal("the new incarnation of node 3 accepts the history with abandoned run 2")
+		}
+		site.waitForConvergence()
+	})
+}
