@@ -9,3 +9,6 @@
 **Cost.** The lock also conflicts with another handle's empty lock there, with a range that starts there, and with accesses to that byte.
 
 **Test** (Linux 7.3.0-fc-v892): `clients/samba_zero_length_lock_is_local`.
+
+**Open**, found by the independent tester of this fix (a model). After a shared lock of length 0, the same handle's exclusive lock of that byte is only shared at other sites
+(`clients/samba_empty_lock_weakens_exclusive_lock`). No fix was tried.

@@ -74,7 +74,7 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 func (handle *Handle) waitForLock(ctx context.Context, lock *pb.Lock, waiter *lockWaiter) error {
 	table := handle.state.getLockTable()
 	table.mutex.Lock()
-	if ctx.Err() != nil && !waiter.isRestarted { // A restarted call makes its attempt, or frequent signals could starve it.
+	if lock.Type != pb.LockType_LOCK_TYPE_UNLOCK && ctx.Err() != nil && !waiter.isRestarted { // A restarted call makes its attempt, or frequent signals could starve it.
 		table.mutex.Unlock()
 		return session.NewInterruptError(ctx)
 	}
