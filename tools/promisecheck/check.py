@@ -99,7 +99,7 @@ def check_outcome(event: Event, faults: list[Event]) -> Iterator[Violation]:
         yield Violation("wrong_answer", event, event.wrong_answer)
     if event.error == "EAGAIN" and event.kind == "write" and event.method.startswith("io_uring"):
         return
-    if event.error and not any(is_error_permitted(event, fault) for fault in overlapping):
+    if event.error and not event.is_earlier_loss and not any(is_error_permitted(event, fault) for fault in overlapping):
         yield Violation("unexpected_error", event, f"{event.detail}; faults: {[fault.method for fault in overlapping]}")
     if event.is_application or any(fault.method == "mount-pause" and event.mount in fault.targets for fault in overlapping):
         return

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import dataclasses
+import errno
 import fcntl
 import os
 import struct
@@ -11,7 +12,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 from content import decode_log, decode_versions, encode_content, encode_log_entry
-from record import Event, require_equal
+from record import EarlierLossError, Event, require_equal
 from syscalls import PAGEWISE_METHODS, READ_METHODS, WRITE_METHODS, OpenFile, open_descriptor
 from workload import Client, Workload
 
@@ -22,6 +23,8 @@ class OpenFileWorkload(Workload):
     """Keeps one file open across operations, until an error or a random close."""
 
     file: OpenFile | None = None
+    # has_failed_close means that a close has given EIO, and no later fsync has succeeded or repeated that error.
+    has_failed_close = False
 
     @contextmanager
     def use_file(self, client: Client, flags: int, should_close: bool) -> Iterator[OpenFile]:
@@ -31,14 +34,26 @@ class OpenFileWorkload(Workload):
             yield file
             if file.is_writable and not should_close:
                 os.fsync(file.descriptor)
-        except BaseException:
+                self.has_failed_close = False
+        except BaseException as error:
+            is_earlier_loss = self.has_failed_close and isinstance(error, OSError) and error.errno == errno.EIO
+            self.has_failed_close &= not is_earlier_loss
             with suppress(OSError):
-                file.close_file()
+                self.close_file(file)
+            if is_earlier_loss:
+                raise EarlierLossError(*error.args) from error
             raise
         if should_close:
-            file.close_file()
+            self.close_file(file)
         else:
             self.file = file
+
+    def close_file(self, file: OpenFile) -> None:
+        try:
+            file.close_file()
+        except OSError as error:
+            self.has_failed_close |= error.errno == errno.EIO
+            raise
 
     def record_versions(self, client: Client, event: Event, versions: list[set[int]]) -> None:
         """Record the read event once for the key of each writer."""

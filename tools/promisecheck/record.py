@@ -23,6 +23,10 @@ class ApplicationError(Exception):
     """A program has failed. The message is its output."""
 
 
+class EarlierLossError(OSError):
+    """The first EIO after a close that has reported a loss, which the next fsync must report again."""
+
+
 @dataclass
 class Event:
     """One operation. kind is "write", "read", "step" (of an application), "move" or "fault". Times are CLOCK_MONOTONIC."""
@@ -48,6 +52,7 @@ class Event:
     is_application: bool = False
     is_final: bool = False
     error: str = ""
+    is_earlier_loss: bool = False
     detail: str = ""
     wrong_answer: str = ""
     # targets are the mounts on which a fault permits errors.
@@ -79,6 +84,7 @@ class Recorder:
             yield event
         except OSError as error:
             event.error, event.detail = errno.errorcode[error.errno or errno.EINVAL], f"{error!r} {error.filename or ''}"
+            event.is_earlier_loss = isinstance(error, EarlierLossError)
         except (ApplicationError, subprocess.TimeoutExpired) as error:
             event.error, event.detail = type(error).__name__, str(error)[-400:]
         except WrongAnswerError as error:

@@ -78,6 +78,10 @@ class ErrorTest(unittest.TestCase):
         for fields in ({"error": "ENOENT"}, {"error": "EIO"}, {"is_local": True}, {"start": 45, "end": 46}):
             self.assertEqual(find_rules(partition, dataclasses.replace(refusal, **fields)), ["unexpected_error"], fields)
 
+    def test_late_loss_needs_a_failed_close(self) -> None:
+        self.assertEqual(find_rules(create_write(3, 50, 51, error="EIO", is_earlier_loss=True)), [])
+        self.assertEqual(find_rules(create_write(3, 50, 51, error="EIO")), ["unexpected_error"])
+
     def test_time_limits(self) -> None:
         self.assertEqual(find_rules(create_fault("partition", ["london-1"]), create_read({0}, 21, 26.1, error="EHOSTUNREACH")), ["late_refusal"])
         self.assertEqual(find_rules(create_read({2}, 21, 31.1)), ["slow_operation"])

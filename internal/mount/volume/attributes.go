@@ -184,7 +184,11 @@ func (volume *Volume) mutateUnbuffered(ctx context.Context, file uint64, mutatio
 		return nil, err
 	}
 	defer writer.operation.Unlock()
+	clearLosses := volume.writeLosses.beginTruncation(state)
 	reply, err := volume.sendUnderPrecondition(ctx, state, mutation, lockLossCount)
+	if size := mutation.GetUpdate().GetSetAttributes().Size; err == nil && size != nil && *size == 0 {
+		clearLosses()
+	}
 	// The next write must not build on a size that a delayed copy of the mutation can still change.
 	writer.isUncertain = writer.isUncertain || writer.Fence != 0 && session.IsOutcomeUnknown(err)
 	return reply, err

@@ -98,9 +98,6 @@ func (handle *Handle) reportFailure() error {
 	err := handle.getFailure()
 	if err != nil {
 		handle.hasReportedFailure.Store(true)
-		if loss := handle.getOwnLoss(); loss != nil {
-			loss.handleCountAtOwnReport.Store(handle.state.handleCount.Load())
-		}
 		handle.volume.unreportedLosses.Delete(handle)
 	}
 	return err

@@ -112,7 +112,12 @@ func (handle *Handle) truncateAtOpen(ctx context.Context) error {
 	}
 	defer writer.operation.Unlock()
 	acquire := &pb.AcquireWrite{Truncate: true, Cleared: handle.volume.getClearedPrivileges(ctx, handle.caller)}
-	return writer.acquireFileLease(ctx, handle.caller, acquire, handle.state.getLockLossCount())
+	clearLosses := handle.volume.writeLosses.beginTruncation(handle.state)
+	err := writer.acquireFileLease(ctx, handle.caller, acquire, handle.state.getLockLossCount())
+	if err == nil {
+		clearLosses()
+	}
+	return err
 }
 
 func (handle *Handle) getFailure() error {
@@ -152,7 +157,6 @@ func (handle *Handle) Extend(ctx context.Context, size uint64) error {
 
 // Sync is fsync. A commit cannot be abandoned, so it ignores the end of ctx, like Flush and Release.
 func (handle *Handle) Sync(ctx context.Context) error {
-	defer handle.recordOwnLossReport()
 	if change := getSynchronousChange(ctx); change != nil {
 		return handle.syncChange(ctx, *change)
 	}
@@ -168,9 +172,18 @@ func (handle *Handle) Sync(ctx context.Context) error {
 		handle.volume.forgetLossesAfterClose(handle.state.id)
 	}
 	if !session.IsOutcomeUnknown(err) {
-		err = cmp.Or(err, handle.reportWriteLoss())
+		err = cmp.Or(err, handle.volume.writeLosses.reportLoss(handle))
 	}
-	return cmp.Or(handle.reportFailure(), err)
+	return cmp.Or(handle.reportSyncFailure(), err)
+}
+
+// reportSyncFailure is reportFailure for a Sync, whose failure also counts as the report of the file's writeLoss.
+func (handle *Handle) reportSyncFailure() error {
+	err := handle.reportFailure()
+	if err != nil {
+		_ = handle.volume.writeLosses.reportLoss(handle) // The handle's own failure takes precedence.
+	}
+	return err
 }
 
 // saveWrites commits the file's buffer and gives up its write lease, unless pages need that.
@@ -207,8 +220,6 @@ func (handle *Handle) Release(context.Context) error {
 	if handle.isReleased.Swap(true) {
 		return syscall.EBADF
 	}
-	handle.recordOwnLossReport()
-	defer handle.recordOwnLossReport()
 	handle.volume.prefetcher.ObserveClose(&handle.stream, handle.opened)
 	hasReportedFailure := handle.hasReportedFailure.Load() // No application gets the result of this call.
 	err := handle.saveWrites()

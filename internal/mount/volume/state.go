@@ -36,7 +36,8 @@ type inodeState struct {
 	handleCount atomic.Uint64
 	// storeLoss is the loss of stores into a mapping that fails the most handles, or nil.
 	storeLoss atomic.Pointer[storeLoss]
-	writeLoss atomic.Pointer[writeLoss]
+	// reportedLoss is the latest loss that a Sync has reported, or nil.
+	reportedLoss *writeLoss
 
 	// Each of these is set at most once.
 	fileWriter      atomic.Pointer[fileWriter]

@@ -106,7 +106,7 @@ func (volume *Volume) recordStoreLoss(state *inodeState, cause error, lastHandle
 		cause = fmt.Errorf("%w: %w", syscall.EIO, cause)
 	}
 	loss := &storeLoss{cause, lastHandle}
-	state.writeLoss.Store(&writeLoss{cause: &loss.cause})
+	volume.writeLosses.recordLoss(state.id, cause)
 	for {
 		previous := state.storeLoss.Load()
 		if previous != nil && previous.lastHandle > lastHandle || state.storeLoss.CompareAndSwap(previous, loss) {

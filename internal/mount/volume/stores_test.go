@@ -164,10 +164,10 @@ func TestStoresUnderAReleasedLockDoNotOutliveAFence(t *testing.T) {
 	requireErrno(t, handle.ApplyPatches(ctx, buildPatchLister(patch)), 0)
 }
 
-func TestSyncReportsStoresWhoseLossNoCloseHasReported(t *testing.T) {
+func TestSyncReportsLostStoresOfAClosedHandle(t *testing.T) {
 	_, near, _ := startTwoSites(t)
 	ctx := t.Context()
-	for name, expected := range map[string]syscall.Errno{"refused close": syscall.EIO, "earlier close": syscall.EIO, "later close": 0} {
+	for _, name := range []string{"refused close", "earlier close", "later close"} {
 		handle := near.createFile(fragment.RootID, name, []byte("old"))
 		requireErrno(t, handle.Flush(ctx, 0), 0)
 		if name == "refused close" {
@@ -179,7 +179,7 @@ func TestSyncReportsStoresWhoseLossNoCloseHasReported(t *testing.T) {
 		if name != "refused close" {
 			requireErrno(t, handle.Release(ctx), syscall.EIO)
 		}
-		requireErrno(t, near.openFile(handle.GetFile(), syscall.O_RDWR).Sync(ctx), expected)
+		requireErrno(t, near.openFile(handle.GetFile(), syscall.O_RDWR).Sync(ctx), syscall.EIO)
 		requireErrno(t, near.openFile(handle.GetFile(), syscall.O_RDWR).Sync(ctx), 0)
 	}
 }

@@ -59,7 +59,7 @@ func (handle *Handle) syncChange(ctx context.Context, change synchronousChange) 
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
 	err := writer.commitOrUndo(ctx, change)
-	return cmp.Or(handle.reportFailure(), err)
+	return cmp.Or(handle.reportSyncFailure(), err)
 }
 
 // commitOrUndo saves change, or removes it from the buffer if the commit is rejected. The caller holds operation.

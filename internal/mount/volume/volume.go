@@ -99,7 +99,8 @@ type Volume struct {
 	creates     createHistory
 	lostCreates lostCreates
 	// lostWrites has the files whose writes were discarded after a refused close.
-	lostWrites lostCreates
+	lostWrites  lostCreates
+	writeLosses writeLossTable
 	// missingNames is used by failed lookups.
 	missingNames missingNames
 	// releases has the key of each write lease that is being released on request.

@@ -50,6 +50,7 @@ func (handle *Handle) Append(ctx context.Context, data []byte) (offset uint64, e
 func (handle *Handle) ReplaceContent(ctx context.Context, data []byte) error {
 	return handle.changeFile(ctx, nil, func(writer *fileWriter, _ *pb.Inode) error {
 		timeNs := clock.GetWallTime().UnixNano()
+		defer handle.volume.writeLosses.beginTruncation(handle.state)() // A discard of the buffer records a new loss.
 		writer.buffer.Truncate(timeNs)
 		writer.writeLocked(data, 0, timeNs)
 		return nil

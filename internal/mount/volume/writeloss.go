@@ -2,50 +2,62 @@ package volume
 
 import (
 	"fmt"
-	"sync/atomic"
+	"sync"
 )
 
-// writeLoss is the latest loss of writes or stores to an open file. Like a write-back error of Linux, it fails the Sync of each
-// handle that was opened before its first report.
+// writeLoss is a loss of writes or stores to a file. Like a write-back error of Linux, it fails the Sync of each handle that was
+// opened before a Sync first reported it. A close is no report: nobody gets the result of one by an exit, an exec or dup2.
 type writeLoss struct {
-	// cause is the address of the failure that the handles which wrote have.
-	cause *error
-	// lastHandle is the file's handleCount at the first report, or 0 before it.
-	lastHandle atomic.Uint64
-	// handleCountAtOwnReport is that count at the latest failed Sync or Flush of a handle that wrote.
-	handleCountAtOwnReport atomic.Uint64
+	cause error
+	// lastHandle is the file's handleCount at the first report.
+	lastHandle uint64
 }
 
-func (loss *writeLoss) recordReport(handleCount uint64) {
-	loss.lastHandle.CompareAndSwap(0, handleCount)
+// writeLossTable has the latest loss of each file until a Sync reports it. It has no size limit, because an eviction would confirm lost writes.
+type writeLossTable struct {
+	// mutex also guards inodeState.reportedLoss. No other lock is acquired under it.
+	mutex  sync.Mutex
+	byFile map[uint64]*writeLoss
 }
 
-// reportWriteLoss returns the error that a Sync of the handle must give for the file's writeLoss, or nil.
-func (handle *Handle) reportWriteLoss() error {
-	loss := handle.state.writeLoss.Load()
-	if loss == nil {
-		return nil
+func (table *writeLossTable) recordLoss(file uint64, cause error) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.byFile == nil {
+		table.byFile = map[uint64]*writeLoss{}
 	}
-	if loss.recordReport(handle.state.handleCount.Load()); handle.number > loss.lastHandle.Load() {
-		return nil
-	}
-	return fmt.Errorf("unsaved writes through another descriptor were discarded: %w", *loss.cause)
+	table.byFile[file] = &writeLoss{cause: cause}
 }
 
-// recordOwnLossReport counts the latest report of the handle's failure. A Flush counts only at the Release,
-// because nobody checks the close of a duplicate, such as that by an exec.
-func (handle *Handle) recordOwnLossReport() {
-	if loss := handle.getOwnLoss(); loss != nil {
-		loss.recordReport(loss.handleCountAtOwnReport.Load())
-	}
-}
-
-// getOwnLoss returns the file's writeLoss if it is the handle's failure, and nil if the handle has none or an earlier one.
-func (handle *Handle) getOwnLoss() *writeLoss {
+// reportLoss returns the error that a Sync of handle must give for a loss, or nil.
+func (table *writeLossTable) reportLoss(handle *Handle) error {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
 	state := handle.state
-	loss := state.writeLoss.Load()
-	if loss != nil && (loss.cause == handle.failure.Load() || handle.getStoreFailure() != nil && loss.cause == &state.storeLoss.Load().cause) {
-		return loss
+	if loss := table.byFile[state.id]; loss != nil {
+		loss.lastHandle, state.reportedLoss = state.handleCount.Load(), loss
+		delete(table.byFile, state.id)
+	}
+	if loss := state.reportedLoss; loss != nil && handle.number <= loss.lastHandle {
+		return fmt.Errorf("unsaved writes through another descriptor were discarded: %w", loss.cause)
 	}
 	return nil
+}
+
+// beginTruncation precedes a truncation of the file to size 0, which would also have removed the writes that are lost so far.
+// clearLosses must follow its success. The handles that made those writes keep their failure.
+func (table *writeLossTable) beginTruncation(state *inodeState) (clearLosses func()) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	unreported, reported := table.byFile[state.id], state.reportedLoss
+	return func() {
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		if table.byFile[state.id] == unreported {
+			delete(table.byFile, state.id)
+		}
+		if state.reportedLoss == reported || state.reportedLoss == unreported {
+			state.reportedLoss = nil
+		}
+	}
 }

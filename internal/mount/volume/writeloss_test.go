@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // loseWrite makes a write that exceeds the capacity of startLimitedSite, and discards it as a recall would.
@@ -28,20 +29,49 @@ func TestSyncReportsTheLostWriteOfAnotherHandle(t *testing.T) {
 	requireErrno(t, written.Release(ctx), syscall.ENOSPC)
 }
 
-func TestCloseCountsAsTheReportOfItsOwnLossOnly(t *testing.T) {
+// createFileWithLoss returns a file without handles, whose lost write only closes have reported.
+func createFileWithLoss(t *testing.T, own testVolume, name string) (file uint64) {
+	t.Helper()
+	file = own.saveFile(fragment.RootID, name, []byte("saved"))
+	written := own.openFile(file, syscall.O_WRONLY)
+	loseWrite(t, written)
+	requireErrno(t, written.Flush(t.Context(), 0), syscall.ENOSPC)
+	requireErrno(t, written.Release(t.Context()), syscall.ENOSPC)
+	return file
+}
+
+func TestLossOutlivesTheLastClose(t *testing.T) {
 	_, own := startLimitedSite(t)
-	ctx, file := t.Context(), own.saveFile(fragment.RootID, "file", []byte("saved"))
-	first, second, third := own.openFile(file, syscall.O_WRONLY), own.openFile(file, syscall.O_WRONLY), own.openFile(file, syscall.O_WRONLY)
-	loseWrite(t, first)
-	requireErrno(t, first.Flush(ctx, 0), syscall.ENOSPC)
-	reopened := own.openFile(file, syscall.O_WRONLY) // close(2) does not wait for the release.
-	requireErrno(t, first.Release(ctx), syscall.ENOSPC)
-	requireErrno(t, reopened.Sync(ctx), 0)
-	loseWrite(t, second)
-	loseWrite(t, third)
-	requireErrno(t, second.Release(ctx), syscall.ENOSPC)
-	requireErrno(t, own.openFile(file, syscall.O_WRONLY).Sync(ctx), syscall.ENOSPC)
-	requireErrno(t, third.Release(ctx), syscall.ENOSPC)
+	ctx, file := t.Context(), createFileWithLoss(t, own, "file")
+	_, err := own.SetAttributes(ctx, nil, file, &pb.SetAttributes{Size: new(uint64(1))})
+	requireErrno(t, err, 0)
+	_, err = own.SetAttributes(WithPrecondition(ctx, func() error { return syscall.EPERM }), nil, file, &pb.SetAttributes{Size: new(uint64)})
+	requireErrno(t, err, syscall.EPERM)
+	reopened := own.openFile(file, syscall.O_WRONLY)
+	requireErrno(t, reopened.Write(ctx, []byte("x"), 1), 0)
+	requireErrno(t, reopened.Sync(ctx), syscall.ENOSPC)
+	requireErrno(t, reopened.Sync(ctx), syscall.ENOSPC)
+	requireErrno(t, own.openFile(file, syscall.O_RDONLY).Sync(ctx), 0)
+	own.requireContent(file, []byte("sx"))
+}
+
+func TestTruncationToSizeZeroClearsTheLoss(t *testing.T) {
+	_, own := startLimitedSite(t)
+	ctx := t.Context()
+	for name, truncateFile := range map[string]func(*Handle) error{
+		"open": func(handle *Handle) error {
+			return own.openFile(handle.GetFile(), syscall.O_WRONLY|syscall.O_TRUNC).Sync(ctx)
+		},
+		"replace": func(handle *Handle) error { return handle.ReplaceContent(ctx, []byte("new")) },
+		"truncate": func(handle *Handle) error {
+			_, err := own.SetAttributes(ctx, nil, handle.GetFile(), &pb.SetAttributes{Size: new(uint64)})
+			return err
+		},
+	} {
+		reopened := own.openFile(createFileWithLoss(t, own, name), syscall.O_WRONLY)
+		requireErrno(t, truncateFile(reopened), 0)
+		requireErrno(t, reopened.Sync(ctx), 0)
+	}
 }
 
 func TestCloseOfADuplicateIsNoReport(t *testing.T) {

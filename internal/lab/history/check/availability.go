@@ -104,12 +104,13 @@ func (c *checker) canLackSpace(operation *history.Operation, startNs int64) bool
 }
 
 // canReportLossOfOtherDescriptor reports whether operation is a sync whose error a fault can have caused for an unsaved write
-// to its file on its mount, and the descriptor of that write had not told its outcome when that of the sync was opened.
+// to its file on its mount, and no sync had told the outcome of that write when the descriptor of operation was opened.
 func (c *checker) canReportLossOfOtherDescriptor(operation *history.Operation) bool {
 	if operation.Kind != history.KindSync || isRefusal(operation) {
 		return false
 	}
 	lostHandles, lockedHandles := map[history.ID]bool{}, map[history.ID]bool{}
+	var failedCloses []*history.Operation
 	for _, other := range c.Operations {
 		switch {
 		case other.Path != operation.Path || other.Mount != operation.Mount || other.Handle == operation.Handle || operation.Precedes(other):
@@ -118,12 +119,20 @@ func (c *checker) canReportLossOfOtherDescriptor(operation *history.Operation) b
 		case other.Kind.IsLock():
 			lockedHandles[other.Handle] = true
 		case other.IsPending() || other.ReturnNs >= c.getOpenTime(operation):
-		// canReportLossAfterClose judges a refused close. A sync keeps the buffer after ENOSPC, and can after the EIO of a lost lock.
-		case other.Kind == history.KindClose || other.Kind == history.KindSync && other.Errno == syscall.EIO && !lockedHandles[other.Handle]:
+		case other.Kind == history.KindClose:
+			if lostHandles[other.Handle] && (other.Errno == syscall.EIO || other.Errno == syscall.ENOSPC) { // canReportLossAfterClose judges a refused close.
+				failedCloses = append(failedCloses, other)
+			}
 			delete(lostHandles, other.Handle)
+		case other.Kind == history.KindSync && !isRefusal(other), other.Kind == history.KindTruncate && other.Handle == 0 && other.IsSuccessful():
+			failedCloses = slices.DeleteFunc(failedCloses, func(failed *history.Operation) bool { return failed.Precedes(other) })
+			// A sync keeps the buffer after ENOSPC, and can after the EIO of a lost lock.
+			if other.Errno == syscall.EIO && !lockedHandles[other.Handle] {
+				delete(lostHandles, other.Handle)
+			}
 		}
 	}
-	return len(lostHandles) > 0
+	return len(lostHandles) > 0 || len(failedCloses) > 0
 }
 
 // canReportLossAfterClose reports whether operation is a sync with EIO that follows a refused close with unsaved writes to
@@ -137,8 +146,6 @@ func (c *checker) canReportLossAfterClose(operation *history.Operation) bool {
 	for _, other := range c.Operations {
 		switch {
 		case other.Mount != operation.Mount || other.IsPending() || operation.Precedes(other):
-		case len(hasUnsavedWrites) > 0 && c.mayHaveRefusedClose(other, operation):
-			lastRefusalNs = max(lastRefusalNs, other.ReturnNs)
 		case other.Path != operation.Path:
 		case c.isRevocable(other):
 			hasUnsavedWrites[other.Handle] = true
@@ -152,14 +159,6 @@ func (c *checker) canReportLossAfterClose(operation *history.Operation) bool {
 		}
 	}
 	return lastRefusalNs > lastAnswerNs
-}
-
-// mayHaveRefusedClose reports whether command started a program while a fault could separate sync from its owner.
-// The program's exec closes its copies of the open descriptors, and nothing records the results.
-func (c *checker) mayHaveRefusedClose(command, sync *history.Operation) bool {
-	return command.Kind == history.KindMove && slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
-		return canSeparateFromOwner(fault, sync) && isDuringFault(fault, command.CallNs, command.ReturnNs)
-	})
 }
 
 // checkRejectedWrites checks that each rejected write overlaps a mutation by another mount, and returns

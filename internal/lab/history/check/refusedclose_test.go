@@ -22,20 +22,6 @@ func TestSyncReportsARefusedCloseOnce(t *testing.T) {
 			b.addRead("b", written)
 		}
 	}
-	syncAfterCommand := func(delay time.Duration) func(*builder) {
-		return func(b *builder) {
-			b.addFault(history.FaultPartition, "a", time.Second)
-			write := writeFour
-			write.Handle = b.addOperation("a", history.Operation{Kind: history.KindOpen}).ID
-			b.addOperation("a", write)
-			b.nowNs += int64(delay)
-			b.addOperation("a", history.Operation{Kind: history.KindMove})
-			b.nowNs += int64(time.Minute)
-			b.addOperation("a", history.Operation{Kind: history.KindClose, Handle: write.Handle, Errno: syscall.EIO})
-			b.addOperation("a", history.Operation{Kind: history.KindSync, Handle: b.addOperation("a", history.Operation{Kind: history.KindOpen}).ID, Errno: syscall.EIO})
-			b.addRead("b")
-		}
-	}
 	runCases(t, history.ClassFile, map[string]historyCase{
 		"first sync":             {"", syncAfterClose(syscall.EHOSTUNREACH, "a", syscall.EIO)},
 		"second report":          {RuleAvailable, syncAfterClose(syscall.EHOSTUNREACH, "a", syscall.EIO, syscall.EIO)},
@@ -50,8 +36,6 @@ func TestSyncReportsARefusedCloseOnce(t *testing.T) {
 			b.addOperation("a", history.Operation{Kind: history.KindSync, Handle: synced, Errno: syscall.EIO})
 			b.addRead("b")
 		}},
-		"exec in the cut":    {"", syncAfterCommand(0)},
-		"exec after the cut": {RuleAvailable, syncAfterCommand(time.Minute)},
-		"successful close":   {RuleAvailable, syncAfterClose(0, "a", syscall.EIO)},
+		"successful close": {RuleAvailable, syncAfterClose(0, "a", syscall.EIO)},
 	})
 }
