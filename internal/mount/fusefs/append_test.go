@@ -20,7 +20,6 @@ import (
 const rejectedByte = '!'
 
 func TestFailedAsynchronousAppendLeavesOnlyItsFirstParts(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	var content []byte
 	for _, value := range []byte{'a', 'b', rejectedByte, 'd', 'e'} {

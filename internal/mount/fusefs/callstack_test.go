@@ -75,7 +75,6 @@ func TestOnlyKnownSystemCallsAreStat(t *testing.T) {
 
 func TestOnlyPermissionChecksAcceptOutdatedTimes(t *testing.T) {
 	skipWithoutStacks(t)
-	t.Parallel()
 	mount := startMount(t, pathOnlyVariable+"=1")
 	getTime := func(flags int) time.Duration {
 		var status unix.Statx_t
@@ -100,7 +99,6 @@ func TestOnlyPermissionChecksAcceptOutdatedTimes(t *testing.T) {
 
 func TestStatReturnsARemoteModeBeforeTheKernelStoresIt(t *testing.T) {
 	skipWithoutStacks(t)
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	path := mount.addFile("file", "1")
 	startTime := time.Now()

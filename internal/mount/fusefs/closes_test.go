@@ -19,7 +19,6 @@ func (daemon *Daemon) WaitForCloses(name string, _ *bool) error {
 	return nil
 }
 
-// It runs alone: a child process of another test would share its descriptors until exec, so that Close would cause no RELEASE.
 func TestWaitForClosesCoversAWithheldRelease(t *testing.T) {
 	// The kernel has at most 256 asynchronous requests in flight.
 	for name, otherCount := range map[string]int{"read-ahead of the handle": 0, "backlog of other files": 300} {
@@ -45,7 +44,6 @@ func TestWaitForClosesCoversAWithheldRelease(t *testing.T) {
 	}
 }
 
-// It runs alone: a child process of another test would send a FLUSH at its exec, after which the handle may be closed.
 func TestWaitForClosesIgnoresTheReadsOfAnOpenHandle(t *testing.T) {
 	mount := startMount(t)
 	mount.addFile("file", "1")

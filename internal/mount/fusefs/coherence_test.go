@@ -44,7 +44,6 @@ func TestRecallInvalidatesNames(t *testing.T) {
 }
 
 func TestRecallRacingFirstLookupInvalidatesAttributes(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	mount.addFile("file", "1")
 	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, Duration: shortDelay},
@@ -116,7 +115,6 @@ func TestReplyWrittenAfterLeaseExpiryIsRevoked(t *testing.T) {
 }
 
 func TestPausedDaemonServesNothingAfterExpiry(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	mount.addFile("file", "old")
 	file := mount.openFile("file", os.O_RDONLY)
@@ -147,7 +145,6 @@ func TestPausedDaemonServesNothingAfterExpiry(t *testing.T) {
 func TestPagesAreRevalidatedAfterLeaseExpiry(t *testing.T) {
 	for _, content := range []string{"new", "longer", "n"} {
 		t.Run(content, func(t *testing.T) {
-			t.Parallel()
 			mount := startMount(t)
 			for _, name := range []string{"open", "closed"} {
 				mount.addFile(name, "old")
@@ -166,7 +163,6 @@ func TestPagesAreRevalidatedAfterLeaseExpiry(t *testing.T) {
 }
 
 func TestRecallDropsMappedPages(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	mount.addFile("file", "old")
 	mapping, err := unix.Mmap(int(mount.openFile("file", os.O_RDONLY).Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED)
@@ -180,7 +176,6 @@ func TestRecallDropsMappedPages(t *testing.T) {
 }
 
 func TestCachesSurviveUnrelatedChanges(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	mount.addFile("file", "content")
 	mount.expectContent("file", "content")
@@ -200,7 +195,7 @@ func TestCachesSurviveUnrelatedChanges(t *testing.T) {
 
 // FLUSH is the only request that names the process whose fcntl(2) locks a close ends.
 func TestReadOnlyHandleSendsFlush(t *testing.T) {
-	mount := startMount(t) // The test is not parallel, since each child process closes a copy of the descriptor.
+	mount := startMount(t)
 	mount.addFile("file", "content")
 	mount.expectContent("file", "content")
 	if count := mount.takeCounts().Requests[fusedev.OpFlush]; count != 1 {
@@ -209,7 +204,6 @@ func TestReadOnlyHandleSendsFlush(t *testing.T) {
 }
 
 func TestCreateOpensFileThatAnotherMountCreated(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	mount.expectSize("other", -1)
 	mount.writeRemotely("other", "") // Names get no timeout after a recall.
@@ -229,7 +223,6 @@ func TestCreateOpensFileThatAnotherMountCreated(t *testing.T) {
 }
 
 func TestSignalInterruptsBlockingLock(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	// flock(1) interrupts its own call with a timer signal, and then exits with status 1.
 	err := exec.Command("flock", "--timeout", "0.1", mount.addFile("file", ""), "true").Run()

@@ -92,7 +92,6 @@ func TestSendfileDuringLocalAndRemoteAppends(t *testing.T) {
 }
 
 func TestLastPageIsReadWhileAMutationOfThisMountWaits(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "old")
 	file := mount.openFile("file", os.O_RDONLY)
@@ -103,7 +102,6 @@ func TestLastPageIsReadWhileAMutationOfThisMountWaits(t *testing.T) {
 }
 
 func TestRecallDoesNotWaitForALookupThatWaitsForTheLeaseOfADirtyPage(t *testing.T) {
-	t.Parallel()
 	const storeDelay = 5 * time.Second
 	pageSize := os.Getpagesize()
 	mount := startMount(t, directReadsVariable+"=1")
@@ -160,7 +158,6 @@ func expectAppendPosition(t *testing.T, file *os.File, expected int64) {
 }
 
 func TestAppendPositionFollowsARemoteChange(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "a")
 	file := mount.openFile("file", os.O_RDWR|os.O_APPEND)
@@ -178,7 +175,6 @@ func TestAppendPositionFollowsARemoteChange(t *testing.T) {
 func TestAppendPositionIsExactAfterAnOpen(t *testing.T) {
 	for name, flags := range map[string]int{"O_WRONLY": unix.O_WRONLY, "O_RDWR": unix.O_RDWR} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			mount := startMount(t, directReadsVariable+"=1")
 			mount.addFile("file", "a")
 			mount.openFile("file", os.O_RDONLY)

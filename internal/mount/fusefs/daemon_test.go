@@ -223,6 +223,8 @@ type testMount struct {
 	isKilled bool
 }
 
+// startMount must not be used by a parallel test. Each child process closes a copy of every descriptor at its execve(2), which
+// sends a FLUSH to the mounts of all running tests, writes their dirty pages back and delays their RELEASE requests.
 func startMount(t testing.TB, environment ...string) *testMount {
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	checkError(t, err)
@@ -247,10 +249,8 @@ func startMount(t testing.TB, environment ...string) *testMount {
 
 // runOnEachKernel runs test with and without FUSE_EXPIRE_ONLY.
 func runOnEachKernel(t *testing.T, test func(*testing.T, *testMount)) {
-	t.Parallel()
 	for name, environment := range map[string][]string{"this kernel": nil, "no EXPIRE_ONLY": {noExpireOnlyVariable + "=1"}} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			test(t, startMount(t, environment...))
 		})
 	}

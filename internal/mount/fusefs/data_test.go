@@ -8,7 +8,6 @@ import (
 )
 
 func TestSynchronousWriteCallIsSaved(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	mount.addFile("file", "")
 	file := mount.openFile("file", os.O_WRONLY)
@@ -22,7 +21,6 @@ func TestSynchronousWriteCallIsSaved(t *testing.T) {
 }
 
 func TestWriteToSynchronousDescriptorIsSaved(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	mount.addFile("file", "")
 	for _, flag := range []int{unix.O_SYNC, unix.O_DSYNC, unix.O_DSYNC | unix.O_APPEND} {

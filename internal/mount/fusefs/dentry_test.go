@@ -148,7 +148,6 @@ func (*memoryBackend) ReadSymlink(context.Context, uint64) ([]byte, error) {
 }
 
 func TestCreateFollowsSymlinkThatAnotherMountCreated(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	mount.addFile("target", "")
 	mount.expectSize(overtakenName, -1)

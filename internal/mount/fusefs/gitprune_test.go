@@ -12,7 +12,6 @@ import (
 )
 
 func TestGitCannotPruneAfterRefusal(t *testing.T) {
-	t.Parallel()
 	var mount *testMount
 	open := func() { mount.expectContent("HEAD", "content") }
 	refuse := func() { _, _ = os.Stat(mount.getPath(refusedName)) }

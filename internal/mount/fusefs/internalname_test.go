@@ -8,7 +8,6 @@ import (
 )
 
 func TestSizeIsLoweredWhileTheRootIsLocked(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.callDaemon("ProbeKernel", true)
 	mount.addFile("file", "old content")

@@ -36,7 +36,6 @@ func (backend databaseBackend) Open(ctx context.Context, caller *pb.Credentials,
 func (databaseBackend) Unlink(context.Context, *pb.Credentials, uint64, string) error { return nil }
 
 func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	path := mount.addFile("database", "header")
 	var database *os.File

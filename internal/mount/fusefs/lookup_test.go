@@ -28,7 +28,6 @@ func TestUnknownSystemCallMayBeARename(t *testing.T) {
 
 // A stat checks permissions on the directories of its path.
 func TestGetattrOfADirectoryIsNeverTakenForStat(t *testing.T) {
-	t.Parallel()
 	mount, header := startMount(t), new(fuse.InHeader)
 	threads := make(chan int, 1)
 	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, IsHeld: true}, func() {

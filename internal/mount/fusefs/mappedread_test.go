@@ -63,7 +63,6 @@ func TestReadIntoAMappingOfAnotherMountIsNotLost(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the mount needs root to read the system call of another process")
 	}
-	t.Parallel()
 	mount, source, content := startMount(t), startMount(t, directReadsVariable+"=1"), strings.Repeat("abcd", os.Getpagesize())
 	source.addFile("input", content)
 	mount.readDuringDrop("pread", unix.Pread, source, source.openFile("input", os.O_RDONLY), content, false)
@@ -73,15 +72,13 @@ func TestDirectReadOfACachedHandleIntoAMappingIsNotLost(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the mount needs root to read the system call of another process")
 	}
-	t.Parallel()
 	mount, content := startMount(t), strings.Repeat("abcd", os.Getpagesize())
 	mount.addFile("input", content)
 	mount.readDuringDrop("pread", unix.Pread, mount, mount.openFile("input", os.O_RDONLY|unix.O_DIRECT), content, true)
 }
 
-// It runs alone: a child process of another test would write the dirty page back.
 func TestReadsSucceedBesideMappingsThatCannotBeTheirDestination(t *testing.T) {
-	scheduleWithEachCaller(t, func(*testing.T) {}, func(t *testing.T, mount *testMount) {
+	runWithEachCaller(t, func(t *testing.T, mount *testMount) {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		mount.addFile("input", "content")
@@ -107,7 +104,6 @@ func TestReadsSucceedBesideMappingsThatCannotBeTheirDestination(t *testing.T) {
 }
 
 func TestReadIntoAWriteOnlyMappingSucceeds(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("input", "new")
 	mount.addFile("output", "old")

@@ -50,7 +50,6 @@ func TestReadIntoAMappingSurvivesADropOfItsPages(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			mount, content := startMount(t, directReadsVariable+"=1"), strings.Repeat("abcde", length/5-1)
 			mount.addFile("input", "-"+content)
 			mount.addFile("output", strings.Repeat(".", length))
@@ -74,7 +73,6 @@ func TestReadIntoAMappingSurvivesADropOfItsPages(t *testing.T) {
 }
 
 func TestTruncationOfAContendedFileWithADirtyPageReturns(t *testing.T) {
-	t.Parallel()
 	mount, content := startMount(t, directReadsVariable+"=1"), strings.Repeat(".", 3*os.Getpagesize())
 	mount.abortOnHang()
 	mount.addFile("file", content)
@@ -90,7 +88,6 @@ func TestTruncationOfAContendedFileWithADirtyPageReturns(t *testing.T) {
 }
 
 func TestRecallDoesNotWaitForATruncationOfAFileWithADirtyPage(t *testing.T) {
-	t.Parallel()
 	const delay = 2 * time.Second
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.abortOnHang()
@@ -113,7 +110,6 @@ func TestRecallDoesNotWaitForATruncationOfAFileWithADirtyPage(t *testing.T) {
 }
 
 func TestHoleWithAStoreIsReportedAsData(t *testing.T) {
-	t.Parallel()
 	const size = 1 << 20
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", strings.Repeat("\x00", size))
@@ -127,7 +123,6 @@ func TestHoleWithAStoreIsReportedAsData(t *testing.T) {
 }
 
 func TestStoresAreWrittenBackBeforeAChangeOfTimes(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	path := mount.addFile("file", "old")
 	mount.mapForStores(mount.openFile("file", os.O_RDWR), 1)[0] = 'S'
@@ -139,7 +134,6 @@ func TestStoresAreWrittenBackBeforeAChangeOfTimes(t *testing.T) {
 
 // The reply to the capability probe is delayed beyond the hold of the page faults, and the truncation beyond the lease.
 func TestTruncationThatMeetsADirtyPageLeavesNoStalePage(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.abortOnHang()
 	mount.addFile("file", "old.")
@@ -161,7 +155,6 @@ func TestTruncationThatMeetsADirtyPageLeavesNoStalePage(t *testing.T) {
 
 // The recall begins after the mount has chosen the true size for its reply, and before the kernel has applied that.
 func TestRecallAtTheEndOfATruncationFailsNoPageFault(t *testing.T) {
-	t.Parallel()
 	mount, length := startMount(t, directReadsVariable+"=1"), 2*os.Getpagesize()
 	mount.abortOnHang()
 	mount.addFile("file", strings.Repeat(".", length))
@@ -182,7 +175,7 @@ func TestRecallAtTheEndOfATruncationFailsNoPageFault(t *testing.T) {
 	})
 }
 
-// The change of times stands for each drop that no recall has caused. A child process of a parallel test would write the page back too early.
+// The change of times stands for each drop that no recall has caused.
 func TestUnmappingPublishesTheStoresThatAnOwnDropHasTaken(t *testing.T) {
 	mount := startMount(t, directReadsVariable+"=1")
 	path := mount.addFile("file", "old")
@@ -235,7 +228,7 @@ func TestReplyWithAnInodeZeroesNoBytesOfALaterFill(t *testing.T) {
 		},
 		"link": func(path string) error { return os.Link(path, path+"-link") },
 	} {
-		t.Run(name, func(t *testing.T) { // The test is not parallel, since each child process writes the dirty page back.
+		t.Run(name, func(t *testing.T) {
 			mount := startMount(t, directReadsVariable+"=1")
 			mount.addFile("file", "aaa")
 			file := mount.openFile("file", os.O_RDWR)

@@ -193,8 +193,11 @@ func (backend *memoryBackend) Open(_ context.Context, _ *pb.Credentials, id uint
 	}
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
-	return backend.files[id], backend.getAttributesLocked(id), nil
+	return &memoryHandle{backend.files[id]}, backend.getAttributesLocked(id), nil
 }
+
+// memoryHandle gives each open a distinct Handle, as a volume does. The mount compares handles at their asynchronous RELEASE.
+type memoryHandle struct{ *memoryFile }
 
 func (backend *memoryBackend) SetAttributes(ctx context.Context, _ *pb.Credentials, id uint64, change *pb.SetAttributes) (volume.Attributes, error) {
 	if change.Size != nil {
@@ -233,7 +236,7 @@ func (backend *memoryBackend) Create(_ context.Context, _ *pb.Credentials, direc
 		return volume.Entry{}, nil, syscall.EEXIST
 	}
 	file := backend.createLocked(name)
-	return volume.Entry{Attributes: backend.getAttributesLocked(file.id)}, file, nil
+	return volume.Entry{Attributes: backend.getAttributesLocked(file.id)}, &memoryHandle{file}, nil
 }
 
 func (backend *memoryBackend) Rename(_ context.Context, _ *pb.Credentials, source, target volume.Name, flags uint32) error {

@@ -109,7 +109,6 @@ func runReaders(t *testing.T, read func() error, write func(version int)) {
 }
 
 func TestPagesShowEachAcknowledgedOverwrite(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", string(encodeVersion(0, 1024)))
 	file := mount.openFile("file", os.O_RDONLY)
@@ -188,7 +187,6 @@ func TestSendfileDuringLocalTruncationsAndRemoteWrites(t *testing.T) {
 func TestSendfileReadsARemoteExtension(t *testing.T) {
 	for _, isExpired := range []bool{false, true} {
 		t.Run(fmt.Sprint("expired=", isExpired), func(t *testing.T) {
-			t.Parallel()
 			mount := startMount(t, directReadsVariable+"=1")
 			mount.addFile("file", "old")
 			file := mount.openFile("file", os.O_RDONLY)
@@ -203,7 +201,6 @@ func TestSendfileReadsARemoteExtension(t *testing.T) {
 }
 
 func TestAppendFlagOfOneCallFollowsARemoteAppend(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "a")
 	file := mount.openFile("file", os.O_WRONLY)
@@ -264,7 +261,6 @@ func TestWriteAtTheEndThatARemoteAppendOvertakes(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the mount needs root to read the system call of another process")
 	}
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	methods := map[string]func(file *os.File, flags int) error{
 		"pwritev2": func(file *os.File, flags int) error {
@@ -298,7 +294,6 @@ func TestAppendFlagOfAWriteThatArrivesAfterRemoteAppends(t *testing.T) {
 		"io_submit with another write": func(file *os.File) error { return submitWrite(file, []byte("c"), 0, unix.RWF_APPEND, true) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			mount := startMount(t, directReadsVariable+"=1")
 			mount.addFile("file", "a")
 			file := mount.openFile("file", os.O_RDWR)
@@ -327,7 +322,6 @@ func blockRuntimeSignals(t *testing.T) (restoreSignals func()) {
 }
 
 func TestPagesAreRefusedInACut(t *testing.T) {
-	t.Parallel()
 	const size = 4 << 20
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", strings.Repeat("a", size))
@@ -360,7 +354,6 @@ func TestPagesAreRefusedInACut(t *testing.T) {
 }
 
 func TestRecallWaitsForADelayedPage(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "old")
 	file := mount.openFile("file", os.O_RDONLY)
@@ -372,7 +365,6 @@ func TestRecallWaitsForADelayedPage(t *testing.T) {
 }
 
 func TestPagesOfAClosedFileOutliveItsLease(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	path := mount.addFile("file", "content")
 	for _, expectedCount := range []int64{1, 0} {
@@ -388,7 +380,6 @@ func TestPagesOfAClosedFileOutliveItsLease(t *testing.T) {
 }
 
 func TestProbeDetectsWhetherTheKernelSetsSizes(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	mount.callDaemon("ProbeKernel", true)
 	if err := mount.client.Call("Daemon.ProbeKernel", false, new(bool)); err == nil || !strings.Contains(err.Error(), errUnsupportedKernel.Error()) {

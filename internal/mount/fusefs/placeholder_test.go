@@ -32,7 +32,6 @@ func startMountInNamespace(t *testing.T) *testMount {
 
 // The other mount makes the same call between the kernel's lookups of the source and of the target.
 func TestStalledRenameOfAnUnknownThreadHasItsEffect(t *testing.T) {
-	t.Parallel()
 	for name, test := range map[string]struct {
 		hasTarget                      bool
 		flags                          uint
@@ -44,7 +43,6 @@ func TestStalledRenameOfAnUnknownThreadHasItsEffect(t *testing.T) {
 		"exchange":        {hasTarget: true, flags: unix.RENAME_EXCHANGE, expectedSource: 1, expectedTarget: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			mount := startMountInNamespace(t)
 			source := mount.addFile("source", "1")
 			if test.hasTarget {
@@ -68,7 +66,6 @@ func TestStalledRenameOfAnUnknownThreadHasItsEffect(t *testing.T) {
 }
 
 func TestUnknownThreadUsesFilesThatAnotherMountRenamed(t *testing.T) {
-	t.Parallel()
 	for name, call := range map[string]func(first, second string) error{
 		"O_PATH": func(first, _ string) error {
 			descriptor, err := unix.Open(first, unix.O_PATH|unix.O_CLOEXEC, 0)
@@ -78,7 +75,6 @@ func TestUnknownThreadUsesFilesThatAnotherMountRenamed(t *testing.T) {
 		"rename":  unix.Rename,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			mount := startMountInNamespace(t)
 			for _, name := range []string{"first", "second"} {
 				mount.addFile(name+".tmp", "1")
@@ -117,7 +113,6 @@ func repeatConcurrently(t *testing.T, callCount int, calls ...func() error) {
 }
 
 func TestRenamesOfOneMountGiveNoStaleError(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	log, rotated := mount.addFile("log", "1"), mount.getPath("log.1")
 	rotate := func() error {
@@ -132,7 +127,6 @@ func TestRenamesOfOneMountGiveNoStaleError(t *testing.T) {
 }
 
 func TestUnknownThreadsFindAFileThatIsBeingReplaced(t *testing.T) {
-	t.Parallel()
 	mount := startMountInNamespace(t)
 	temporary, scene := mount.addFile("temporary", "1"), mount.addFile("scene", "1")
 	replace := func() error {
@@ -160,7 +154,6 @@ func (backend *memoryBackend) Link(ctx context.Context, _ *pb.Credentials, file,
 
 // The create waits for the directory's lock, so the probe does too, and the first lookup gets a placeholder.
 func TestLinkFromAPlaceholderIsRepeated(t *testing.T) {
-	t.Parallel()
 	mount := startMountInNamespace(t)
 	mount.addFile("temporary", "1")
 	mount.expectSize("temporary", 1)

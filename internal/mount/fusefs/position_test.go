@@ -19,7 +19,6 @@ func (*memoryFile) FindConflictingLock(_ context.Context, lock *pb.Lock) (*pb.Lo
 }
 
 func TestLockFromTheEndFollowsARemoteChange(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "a")
 	file := mount.openFile("file", os.O_RDWR)
@@ -36,7 +35,6 @@ func TestPositionalWriteAtTheMarkerFails(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the mount needs root to read the system call of another process")
 	}
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "a")
 	file := mount.openFile("file", os.O_RDWR)
@@ -51,7 +49,6 @@ func TestLockFromTheEndOfAnAppendOnlyDescriptorFollowsARemoteChange(t *testing.T
 	if os.Geteuid() != 0 {
 		t.Skip("the mount needs root to read the system call of another process")
 	}
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "abc")
 	file := mount.openFile("file", os.O_WRONLY|os.O_APPEND)

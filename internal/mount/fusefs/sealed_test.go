@@ -46,7 +46,6 @@ func (daemon *Daemon) IsReferenced(id uint64, isReferenced *bool) error {
 }
 
 func TestSealedTreeIsCachedBeyondItsExpiry(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.callDaemon("AddSealedTree", "content")
 	root, err := os.OpenRoot(mount.getPath("tree"))
@@ -82,7 +81,6 @@ func TestSealedTreeIsCachedBeyondItsExpiry(t *testing.T) {
 }
 
 func TestRemovedSealedTreeIsReferencedUntilItsLastClose(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	mount.callDaemon("AddSealedTree", "content")
 	checkLastReference(t, mount, sealedRoot, func() {
@@ -92,7 +90,6 @@ func TestRemovedSealedTreeIsReferencedUntilItsLastClose(t *testing.T) {
 }
 
 func TestReplacedTreeIsReferencedUntilItsLastClose(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t)
 	mount.callDaemon("AddOrdinaryTree", "content")
 	checkLastReference(t, mount, ordinaryRoot, func() {

@@ -33,7 +33,6 @@ var extendingCalls = map[string]struct {
 func TestStatThatOverlapsALocalExtensionSeesTheRemoteSize(t *testing.T) {
 	for name, call := range extendingCalls {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			mount := startMount(t, directReadsVariable+"=1")
 			path, flags := mount.addFile("file", strings.Repeat("a", 10)), os.O_RDWR
 			if name == "truncate" {
@@ -65,7 +64,6 @@ func TestStatThatOverlapsALocalExtensionSeesTheRemoteSize(t *testing.T) {
 }
 
 func TestPermissionCheckSeesTheModeOfAFileThatHasGrown(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	path := mount.addFile("file", "1")
 	mount.expectSize("file", 1)
@@ -74,7 +72,6 @@ func TestPermissionCheckSeesTheModeOfAFileThatHasGrown(t *testing.T) {
 }
 
 func TestChangedAttributesGetNoTimeout(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "22")
 	file := mount.openFile("file", os.O_RDONLY)
@@ -100,7 +97,6 @@ func TestRemoteChangeIsStoredAfterThePreviousTimeout(t *testing.T) {
 		"fchmod": func(file *os.File) error { return file.Chmod(0o600) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			mount := startMount(t, directReadsVariable+"=1")
 			mount.addFile("file", "22")
 			startTime := time.Now()
@@ -117,7 +113,6 @@ func TestRemoteChangeIsStoredAfterThePreviousTimeout(t *testing.T) {
 
 // The reply is returned to its caller alone, so it need not wait for the previous timeout.
 func TestStatReturnsARemoteChangeBeforeTheKernelStoresIt(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "22")
 	startTime := time.Now()
@@ -131,7 +126,6 @@ func TestStatReturnsARemoteChangeBeforeTheKernelStoresIt(t *testing.T) {
 }
 
 func TestOldKernelBypassesThePageCacheByDefault(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1", noSharedMappingVariable+"=1")
 	mount.addFile("file", "content")
 	file := mount.openFile("file", os.O_RDONLY)
@@ -147,7 +141,6 @@ func TestOldKernelBypassesThePageCacheByDefault(t *testing.T) {
 }
 
 func TestOldKernelMapsContendedFileSharedWithCachedReads(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, noSharedMappingVariable+"=1")
 	mount.addFile("file", "old")
 	mount.expectSize("file", 3)

@@ -11,7 +11,6 @@ import (
 )
 
 func TestSQLiteKeepsJournalsAfterRefusal(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("database", "header")
 	database := mount.openFile("database", os.O_RDWR|databaseFlag)

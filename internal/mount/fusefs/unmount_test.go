@@ -14,7 +14,6 @@ func TestSeekToTheEndFollowsARemoteChangeAfterALazyUnmount(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("cloning a mount needs root")
 	}
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "a")
 	file := mount.openFile("file", os.O_RDONLY)
@@ -26,7 +25,6 @@ func TestSeekToTheEndWorksOnAFileThatWasOpenedAfterALazyUnmount(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("umount(2) needs root")
 	}
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "a")
 	user := exec.Command("sleep", "600")

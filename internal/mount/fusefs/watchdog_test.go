@@ -89,7 +89,6 @@ func (mount *testMount) mapWithLastPage(t *testing.T) (*os.File, []byte) {
 }
 
 func TestWatchdogRevokesTheFilesOfAPausedMount(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	file, mapping := mount.mapWithLastPage(t)
 	resume := mount.pauseDaemon(t)
@@ -110,7 +109,6 @@ func TestWatchdogRevokesTheFilesOfAPausedMount(t *testing.T) {
 }
 
 func TestWatchdogDropsThePagesAfterAPendingRead(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	file, mapping := mount.mapWithLastPage(t)
 	resume := mount.pauseDaemon(t)
@@ -125,7 +123,6 @@ func TestWatchdogDropsThePagesAfterAPendingRead(t *testing.T) {
 }
 
 func TestWatchdogRevokesTheFilesOfAKilledMountAndExits(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.isKilled = true
 	t.Cleanup(func() { checkError(t, fusedev.DetachMountPoint(mount.root)) })
@@ -153,7 +150,6 @@ func TestWatchdogRevokesTheFilesOfAKilledMountAndExits(t *testing.T) {
 }
 
 func TestKilledWatchdogIsReplaced(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	first := mount.findWatchdog()
 	if first == 0 {
@@ -171,7 +167,6 @@ func TestKilledWatchdogIsReplaced(t *testing.T) {
 }
 
 func TestWatchdogDropsDirtyPagesOfAPausedMountAndKeepsTheirStores(t *testing.T) {
-	t.Parallel()
 	const pageCount = 6000
 	mount, pageSize := startMount(t, directReadsVariable+"=1"), os.Getpagesize()
 	expected := []byte(strings.Repeat(".", pageCount*pageSize-1))
@@ -214,7 +209,7 @@ func (daemon *Daemon) PauseInNextReply(bool, *bool) error {
 }
 
 func TestWatchdogCancelsTheReplyThatExcludesIt(t *testing.T) {
-	mount := startMount(t, directReadsVariable+"=1") // The test is not parallel, since each child process writes the dirty page back.
+	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "old")
 	file := mount.openFile("file", os.O_RDWR)
 	mapping := mount.mapForStores(file, 3)
@@ -234,7 +229,7 @@ func TestWatchdogCancelsTheReplyThatExcludesIt(t *testing.T) {
 }
 
 func TestWatchdogAnswersAWriteBackThatThePausedMountHasReceived(t *testing.T) {
-	for _, isBeforeHandler := range []bool{true, false} { // The test is not parallel, since each child process writes the dirty page back.
+	for _, isBeforeHandler := range []bool{true, false} {
 		mount := startMount(t, directReadsVariable+"=1")
 		mount.addFile("file", "old")
 		file := mount.openFile("file", os.O_RDWR)
@@ -282,7 +277,6 @@ func (daemon *Daemon) PauseBeforeNextReply(content string, isRepeated *bool) err
 }
 
 func TestWatchdogCancelsTheReplyThatThePausedMountHasComputed(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	file, mapping := mount.mapWithLastPage(t)
 	var isRepeated bool
@@ -306,7 +300,6 @@ func TestWatchdogCancelsTheReplyThatThePausedMountHasComputed(t *testing.T) {
 }
 
 func TestWatchdogRaisesTheSizeWhileTheLastPageIsBeingRead(t *testing.T) {
-	t.Parallel()
 	for _, isReceived := range []bool{false, true} {
 		mount := startMount(t, directReadsVariable+"=1")
 		file, mapping := mount.mapWithLastPage(t)

@@ -20,7 +20,6 @@ func TestOvertakenWriteOfAHiddenThreadOverwritesNothing(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("creating a PID namespace needs root")
 	}
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1", otherNamespaceSetting)
 	writeByte := func(name, overtaking string, flags int) {
 		mount.addFile(name, "a")
@@ -54,7 +53,6 @@ func (file *memoryFile) Seek(_ context.Context, offset uint64, _ int) (uint64, e
 }
 
 func TestReadContinuesAfterAnAppendAtTheMarker(t *testing.T) {
-	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "a")
 	file := mount.openFile("file", os.O_RDWR)
