@@ -206,6 +206,11 @@ func TestDrainThatCannotFinishFails(t *testing.T) {
 			waitUntilFullyReplicated(t, c, len(newTestMount(c, 1).saveFiles(t, 3)))
 			requireNoError(t, c.Admin.AddNode(t.Context(), c.GetConfig(0).GetSite(1), c.DeclareNode(1, true)))
 			c.StartNode(4)
+			// Until its first update, node 4 is dead if the map's leader has run for ReplacementTimeout.
+			c.WaitUntil("node 4 is up and active", func() bool {
+				status := getNodeStatus(t, c, 4)
+				return status.State == "up" && status.Membership == "active"
+			})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			drained, progressCount := make(chan error, 1), atomic.Int32{}
