@@ -1,11 +1,28 @@
-# Bug 750: other Git commands take a refused path for a missing one (open)
+# Bug 750, in part: other Git commands took a refused path for a missing one
 
 **Found by** the independent tester of the fix of [742](bug-742-git-gc-in-cut.md) (a model).
 
-**Cause.** As in 742. `git push --mirror` deletes the branches that it cannot list, or sends their older packed values, which `git fetch` gets too. `git clean -d` does not see a nested repository's `.git`.
-The check of 742 also misses an object directory outside the repository, which its path does not connect to the mark (`guards/git_prune_check_gaps`).
+**Cause.** As in 742. `git push --mirror` deleted the branches that it could not list, or sent their older packed values, which `git fetch` got too. `git clean -d` did not see a nested repository's `.git`, or a `.gitignore`.
+The check of 742 also missed an object directory outside the repository, which its path does not connect to the mark.
 
-**No fix was built.** The check of 742 refuses a removal in the same repository. Here the result goes to another repository, which may be on another machine, or the removed files have ordinary names.
-An untried lead is to fail each later open in a repository by a process whose listing of its refs was refused.
+**Fix** (`fusefs/gitrefs.go`, `gitprune.go`). After each listing of loose refs, Git calls `stat` on `packed-refs`, and opens it if it has changed. An error of that open is fatal (2.39.5 and the development branch).
+So that name gets no timeout, and a Git process whose listing was refused finds a [placeholder](bug-404-rename-with-two-winners.md) there, which it cannot open. It exits with "couldn't read packed-refs: No route to host".
+After any refusal, `git clean` can remove no file, and `git prune` and `git repack` no object in any directory. The marks belong to one process whose command line is Git's, and end with it.
 
-**Test** (Linux 7.3.0-fc-v892): `guards/git_takes_refused_refs_for_absent`, an expected failure.
+**Rejected.**
+
+| Design | Why not |
+|---|---|
+| Fail each later open in the repository | Git may open nothing more before it reports its refs. |
+| Fail the `stat` of `packed-refs` | If that file was missing, Git takes any error for "unchanged". |
+| Count each refusal below `refs` | A commit looks for a tag named `HEAD`, and would fail without `refs/tags`. |
+| Wait for the heal, or send a signal | The first breaks the limit of 5 s. The second names no cause, and needs the right to send it. |
+| Mark smbd, or all callers outside the PID namespace | A lasting mark would fail nearly every Git command after the heal ([751](bug-751-git-guard-outlasts-heal.md)), and another process could consume a single one. |
+
+**What remains.** The mount cannot recognise Git behind Samba or outside its PID namespace, because those requests name no process of their own. If a repository has no `packed-refs`, and its own directory becomes unreachable
+during a listing, no lookup reaches the placeholder. That case follows from Git's source, and was not reproduced.
+
+**Cost.** While one ref is unreachable, each command that lists the refs fails, such as a push or fetch of another branch. One LOOKUP per use of `packed-refs`. After a mount's first refusal, two reads of `/proc` for that, and one per removal. Not measured.
+
+**Tests** (Linux 7.3.0-fc-v892): `TestGitCannotOpenPackedRefsAfterRefusedListing`, `TestGitCleanCannotRemoveAfterRefusal`, `guards/git_prune_check_gaps` and `guards/git_takes_refused_refs_for_absent`,
+whose 11 cases all failed before. With `--container`, it is an expected failure.

@@ -49,11 +49,14 @@ func (fs *fileSystem) checkParent(request request, directory kernelcache.Ancesto
 	return syscall.ESTALE
 }
 
-// readFirstBaseName returns the last name in the first path of the rename or stat in which thread waits, or "".
-func readFirstBaseName(thread procfs.Thread) string {
+// readFirstBaseName returns the last name in the result of readFirstPath, or ".".
+func readFirstBaseName(thread procfs.Thread) string { return filepath.Base(readFirstPath(thread)) }
+
+// readFirstPath returns the first path of the rename, stat or open in which thread waits, or "".
+func readFirstPath(thread procfs.Thread) string {
 	call, err := thread.ReadSystemCall()
 	address := call.Arguments[0]
-	if slices.Contains([]int{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_NEWFSTATAT, unix.SYS_STATX}, call.Number) {
+	if slices.Contains([]int{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_OPENAT}, call.Number) {
 		address = call.Arguments[1]
 	}
 	for path, pageSize := []byte(nil), uint64(os.Getpagesize()); err == nil && len(path) < unix.PathMax; {
@@ -61,7 +64,7 @@ func readFirstBaseName(thread procfs.Thread) string {
 		err, address = thread.ReadMemory(address, part), address+uint64(len(part))
 		part, _, isLast := bytes.Cut(part, []byte{0})
 		if path = append(path, part...); isLast && err == nil {
-			return filepath.Base(string(path))
+			return string(path)
 		}
 	}
 	return ""

@@ -64,7 +64,7 @@ var operations = [fusedev.OpcodeCount]struct {
 	// locksDirectory states that the kernel may hold the lock of the addressed directory.
 	locksDirectory bool
 }{
-	fusedev.OpLookup:      {(*fileSystem).lookUpName, true},
+	fusedev.OpLookup:      {(*fileSystem).lookUpNameOrPackedRefs, true},
 	fusedev.OpMknod:       {(*fileSystem).makeNode, true},
 	fusedev.OpMkdir:       {(*fileSystem).makeDirectory, true},
 	fusedev.OpSymlink:     {(*fileSystem).makeSymlink, true},
@@ -109,7 +109,7 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 		retries:    retryTracker{retries: map[uint32]retry{}},
 		mappings:   writeback.New(pageCache{mount.cache, mount.device}, writeback.DefaultLimits),
 		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(), journals: newJournalChecks(),
-		repositories: repositoryUsers{isRefused: map[processID]map[uint64]bool{}},
+		repositories: repositoryUsers{isRefused: map[processID]map[uint64]bool{}, hasPartialRefs: map[processID]bool{}},
 	}
 	fs.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: fs.device.UseOwnMount, GetPath: fs.cache.GetKernelPath})
 	fs.device.SetRetainedEntry(fs.internalNames.directoryName, func(rootPath string) (int, error) { return fs.internalNames.openDirectory(rootPath, unix.O_PATH) })
@@ -164,6 +164,7 @@ func (fs *fileSystem) serveChecked(request request, serve func(*fileSystem, requ
 // recordRefusal precedes the reply. It informs the checks for programs that take a refused path for a missing one.
 func (fs *fileSystem) recordRefusal(request request) {
 	fs.repositories.recordRefusal(request.Pid)
+	fs.recordListingRefusal(request)
 	if request.Opcode == fusedev.OpLookup || request.Opcode == fusedev.OpGetattr {
 		fs.journals.recordRefusal(request)
 	}

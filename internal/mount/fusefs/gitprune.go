@@ -4,8 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"regexp"
-	"strings"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
@@ -16,14 +17,17 @@ import (
 // has read them itself, or through a child. So a refusal of either makes the pruning fail too, in each repository that the process had
 // opened by then, and also after the heal (journal/bug-742-git-gc-in-cut.md).
 
-// maxPrunedDepth is the largest number of directories in a path that the two patterns match.
+// maxPrunedDepth is the largest number of directories in a path that the patterns match.
 const maxPrunedDepth = 4
+
+const objectPaths = `([0-9a-f]{2}/){1,2}[0-9a-f]{38,64}|pack/[^./]+\.(pack|idx|rev|bitmap|promisor|mtimes)`
 
 // The patterns match the paths, relative to a repository, that pruning removes and that it replaces. A commit does neither.
 var (
-	prunedByRemoval = regexp.MustCompile(`^((lfs/)?objects/([0-9a-f]{2}/){1,2}[0-9a-f]{38,64}|` +
-		`objects/pack/[^./]+\.(pack|idx|rev|bitmap|promisor|mtimes)|worktrees/[^/]+/(BISECT_[A-Z_]+|HEAD|index|gitdir|commondir))$`)
-	prunedByRename = regexp.MustCompile(`^(worktrees/[^/]+/)?logs/HEAD$`)
+	prunedByRemoval = regexp.MustCompile(`^((lfs/)?objects/(` + objectPaths + `)|worktrees/[^/]+/(BISECT_[A-Z_]+|HEAD|index|gitdir|commondir))$`)
+	prunedByRename  = regexp.MustCompile(`^(worktrees/[^/]+/)?logs/HEAD$`)
+	// prunedObject is relative to a directory of objects, which can be outside its repository and have any name.
+	prunedObject = regexp.MustCompile(`^(` + objectPaths + `)$`)
 )
 
 var errReferencesUnknown = fmt.Errorf("a request was refused since the process has opened this Git repository: %w", syscall.EHOSTUNREACH)
@@ -41,6 +45,16 @@ func getProcessID(pid uint32) processID {
 	return processID{}
 }
 
+// getCallerID returns the process of thread.
+func getCallerID(thread uint32) processID {
+	process, _ := GetProcess(thread)
+	return getProcessID(process)
+}
+
+func (process processID) hasEnded() bool {
+	return procfs.Thread(process.pid).HasEnded(process.startTime)
+}
+
 // repositoryUsers knows the processes that have opened a Git repository.
 type repositoryUsers struct {
 	mutex sync.Mutex
@@ -48,6 +62,10 @@ type repositoryUsers struct {
 	isRefused map[processID]map[uint64]bool
 	// liveCount is the length of isRefused after the latest removal of ended processes.
 	liveCount int
+	// hasPartialRefs has the Git processes whose listing of refs was refused.
+	hasPartialRefs map[processID]bool
+	// hasRefusals saves reads of /proc until the mount's first refusal.
+	hasRefusals atomic.Bool
 }
 
 // isRepositoryFile reports whether each Git process begins by opening name. A directory without it is no repository.
@@ -57,8 +75,7 @@ func isRepositoryFile(name string) bool { return name == "HEAD" || name == "conf
 func (fs *fileSystem) recordRepositoryOpen(request request) {
 	for _, name := range fs.cache.ListDentries(request.NodeId) {
 		if isRepositoryFile(name.Name) {
-			process, _ := GetProcess(request.Pid)
-			fs.repositories.addUser(getProcessID(process), fs.cache.GetFragmentID(name.DirectoryNodeID))
+			fs.repositories.addUser(getCallerID(request.Pid), fs.cache.GetFragmentID(name.DirectoryNodeID))
 		}
 	}
 }
@@ -68,7 +85,7 @@ func (users *repositoryUsers) addUser(process processID, repository uint64) {
 	defer users.mutex.Unlock()
 	if users.isRefused[process] == nil {
 		if len(users.isRefused) > 2*users.liveCount {
-			maps.DeleteFunc(users.isRefused, func(user processID, _ map[uint64]bool) bool { return procfs.Thread(user.pid).HasEnded(user.startTime) })
+			maps.DeleteFunc(users.isRefused, func(user processID, _ map[uint64]bool) bool { return user.hasEnded() })
 			users.liveCount = len(users.isRefused)
 		}
 		users.isRefused[process] = map[uint64]bool{}
@@ -80,6 +97,7 @@ func (users *repositoryUsers) addUser(process processID, repository uint64) {
 
 // recordRefusal must precede the reply to a request of thread that is refused.
 func (users *repositoryUsers) recordRefusal(thread uint32) {
+	users.hasRefusals.Store(true)
 	process, parent := GetProcess(thread)
 	refused := []processID{getProcessID(process)}
 	if parentID := getProcessID(parent); parentID.pid != 0 {
@@ -102,10 +120,27 @@ func (fs *fileSystem) checkRepositoryRemoval(request request, name kernelcache.N
 	if err := fs.checkPruning(request, fs.findRepository(name, prunedByRemoval)); err != nil {
 		return err
 	}
+	if fs.isRemovalAfterRefusal(request, name) {
+		return errReferencesUnknown
+	}
 	if isRepositoryFile(name.Name) {
 		fs.repositories.useRefusals(request.Pid, func(isRefused map[uint64]bool) { delete(isRefused, fs.cache.GetFragmentID(name.DirectoryNodeID)) })
 	}
 	return nil
+}
+
+// isRemovalAfterRefusal covers the removals whose path names no repository. "git clean" would remove the files of a nested
+// repository that it could not recognise, and those of a .gitignore that it could not read.
+func (fs *fileSystem) isRemovalAfterRefusal(request request, name kernelcache.Name) (hasRefusal bool) {
+	if !fs.repositories.hasRefusals.Load() {
+		return false
+	}
+	if command := readGitCommand(request.Pid); command == "clean" || (command == "prune" || command == "repack") && fs.findRepository(name, prunedObject) != 0 {
+		fs.repositories.useRefusals(request.Pid, func(isRefused map[uint64]bool) {
+			hasRefusal = slices.Contains(slices.Collect(maps.Values(isRefused)), true)
+		})
+	}
+	return hasRefusal
 }
 
 // checkRepositoryRename takes the rename to target. One to gc.pid begins a "git gc", which reads everything again. That ends the
@@ -123,8 +158,7 @@ func (fs *fileSystem) checkRepositoryCreate(request request, name string) error 
 	if name != "shallow.lock" {
 		return nil
 	}
-	arguments, _ := procfs.Thread(request.Pid).ReadFile("cmdline") // Without them, only "git gc" is recognised.
-	if !strings.Contains(arguments, "\x00prune\x00") && fs.cache.GetDentryNodeID(request.getKernelName("gc.pid")) == 0 {
+	if readGitCommand(request.Pid) != "prune" && fs.cache.GetDentryNodeID(request.getKernelName("gc.pid")) == 0 {
 		return nil
 	}
 	return fs.checkPruning(request, request.id)
@@ -140,8 +174,7 @@ func (fs *fileSystem) clearRepositoryRefusal(request request, nodeID uint64) {
 
 // useRefusals calls use with the element of isRefused for the process of thread, which may be nil.
 func (users *repositoryUsers) useRefusals(thread uint32, use func(isRefused map[uint64]bool)) {
-	process, _ := GetProcess(thread)
-	user := getProcessID(process)
+	user := getCallerID(thread)
 	users.mutex.Lock()
 	defer users.mutex.Unlock()
 	use(users.isRefused[user])

@@ -8,8 +8,10 @@ from git_common import run_git
 from guards_common import *
 
 GC = ("gc", "--quiet", "--prune=now")
-COMMANDS = {"linked_objects": GC, "bisect": ("worktree", "prune"), "from_work_tree": ("-C", "../linked", *GC), "cruft": (*GC, "--cruft"),
+COMMANDS = {"linked_objects": GC, "linked_objects_and_work_tree": GC,
+            "bisect": ("worktree", "prune"), "from_work_tree": ("-C", "../linked", *GC), "cruft": (*GC, "--cruft"),
             "maintenance": ("-c", "gc.pruneExpire=now", "maintenance", "run", "--task=gc"), "shell_alias": ("-c", "alias.collect=!git prune; true", "collect")}
+REMOTE_PATHS = {"bisect": "linked", "linked_objects_and_work_tree": "main/.git/worktrees"}
 
 
 def test_pruning(simulation):
@@ -19,9 +21,9 @@ def test_pruning(simulation):
         os.makedirs(main := f"{root}/{case}/main")
         run_git(main, "init", "--template=")
         run_git(main, "config", "core.logAllRefUpdates", "false")
-        if case == "linked_objects":
-            os.rename(f"{main}/.git/objects", f"{root}/{case}/objects")
-            os.symlink("../../objects", f"{main}/.git/objects")
+        if case.startswith("linked_objects"):
+            os.rename(f"{main}/.git/objects", f"{root}/{case}/store")
+            os.symlink("../../store", f"{main}/.git/objects")
         for branch in "main", "feature/lighting":
             run_git(main, "switch", "--create", branch)
             write_file(f"{main}/tool.py", branch.encode())
@@ -30,9 +32,10 @@ def test_pruning(simulation):
         run_git(main, "switch", "main")
         run_git(main, "worktree", "add", "--detach", "../linked")
     run_git(f"{root}/bisect/linked", "bisect", "start")
+    run_git(f"{root}/linked_objects_and_work_tree/linked", "commit", "--allow-empty", "--message", "change")
     simulation.run_roamfs("hold", root, "--at", "vancouver", check=True)
     for case in COMMANDS:
-        simulation.run_roamfs("move", f"{root}/{case}/{'linked' if case == 'bisect' else 'main/.git/refs/heads/feature'}", "--to", "tokyo", "--wait", check=True)
+        simulation.run_roamfs("move", f"{root}/{case}/{REMOTE_PATHS.get(case, 'main/.git/refs/heads/feature')}", "--to", "tokyo", "--wait", check=True)
     if not IS_CONTROL:
         simulation.run_sim("partition", "vancouver", "tokyo")
         time.sleep(7)
@@ -41,7 +44,7 @@ def test_pruning(simulation):
     simulation.run_sim("heal")
     time.sleep(5)
     for case in COMMANDS:
-        result = run_git(f"{root}/{case}/linked", *(("bisect", "log") if case == "bisect" else ("show", "feature/lighting:tool.py")), check=False)
+        result = run_git(f"{root}/{case}/linked", *(("bisect", "log") if case == "bisect" else ("show", "HEAD", "feature/lighting:tool.py")), check=False)
         report_result(result.returncode == 0, f"status of the read in case {case}", (result.returncode, result.stderr), 0)
 
 

@@ -1,49 +1,90 @@
 """In a cut, Git commands other than pruning also take a refused path for a missing one, and exit with 0 or delete files.
 
-Control: there is no cut.
+Each case has its own repositories at vancouver, of which tokyo owns one path. Commits must work in the cut, and each command after the heal.
+With --container, the mount cannot tell its callers apart. With --control, there is no cut.
 """
+import concurrent.futures
+
 from git_common import run_git
 from guards_common import *
 
+FETCH, PUSH, CLEAN = ("-C", "../clone", "fetch", "--prune"), ("push", "--mirror", "../mirror"), ("clean", "-fd")
+# Each case has the path that tokyo owns, whether packed-refs exists, and the command in the cut.
+CASES = [(path, is_packed, command) for path in (".git/refs/heads/feature", ".git/refs/heads/feature/lighting")
+         for is_packed in (True, False) for command in (FETCH, PUSH)]
+CASES += [("nested/.git", True, CLEAN), (".gitignore", True, CLEAN), (".git/refs/tags", True, PUSH)]
 
-def commit_content(work_tree, content):
+
+def commit_content(work_tree, content, check=True):
     write_file(f"{work_tree}/tool.py", content)
     run_git(work_tree, "add", "tool.py")
-    run_git(work_tree, "commit", "--message", "change")
+    return run_git(work_tree, "commit", "--message", "clean", check=check)
 
 
-def test_commands(simulation):
-    simulation.run_sim("link", "vancouver", "tokyo", "--rtt", "4ms")
-    root = simulation.get_mount_point("vancouver-1") + "/cases"
-    main, nested = f"{root}/main", f"{root}/main/nested"
+def create_repositories(directory, _, is_packed, command):
+    main, nested = f"{directory}/main", f"{directory}/main/nested"
     for repository in main, nested:
         os.makedirs(repository)
         run_git(repository, "init", "--template=", "--initial-branch=main")
         commit_content(repository, b"old")
-    write_file(f"{nested}/uncommitted.py", b"saved")
+    os.mkdir(f"{main}/renders")
+    for name, content in ("nested/uncommitted.py", b"saved"), (".gitignore", b"renders"), ("renders/frame.exr", b"saved"):
+        write_file(f"{main}/{name}", content)
     run_git(main, "switch", "--create", "feature/lighting")
-    run_git(main, "gc")
+    if is_packed:
+        run_git(main, "gc")
     commit_content(main, b"saved")
     run_git(main, "branch", "feature/layout")
+    run_git(main, "tag", "approved")
     run_git(main, "switch", "main")
-    run_git(root, "clone", "--template=", "--no-local", "main", "clone")
-    run_git(root, "clone", "--template=", "--no-local", "--mirror", "main", "mirror")
-    simulation.run_roamfs("hold", root, "--at", "vancouver", check=True)
-    for path in f"{main}/.git/refs/heads/feature", f"{nested}/.git":
-        simulation.run_roamfs("move", path, "--to", "tokyo", "--wait", check=True)
+    run_git(main, "add", ".gitignore")
+    run_git(directory, "clone", "--template=", "--no-local", "main", "clone")
+    run_git(directory, "clone", "--template=", "--no-local", "--mirror", "main", "mirror")
+
+
+def run_in_cut(directory, path, _, command):
+    result = run_git(f"{directory}/main", *command, check=False)
+    print(f"{command} without {path} exited with {result.returncode}: {result.stderr!r}")
+    result = commit_content(f"{directory}/main", b"in the cut", check=False)
+    return [(result.returncode == 0, f"exit status of a commit without {path}", (result.returncode, result.stderr), 0)]
+
+
+def verify_repositories(directory, path, is_packed, command):
+    results = []
+    for name, revision in ("clone", "origin/feature/lighting"), ("mirror", "feature/lighting"), ("mirror", "feature/layout"), ("mirror", "approved"):
+        result = run_git(f"{directory}/{name}", "show", f"{revision}:tool.py", check=False)
+        results.append((result.stdout == "saved", f"{revision} in {name} without {path}, {is_packed=}", repr(result.stdout or result.stderr), "'saved'"))
+    for name in "nested/uncommitted.py", "renders/frame.exr":
+        outcome = get_errno_name(read_file, f"{directory}/main/{name}")
+        results.append((outcome == "success", f"read of {name} after git clean", outcome, "success"))
+    write_file(f"{directory}/main/untracked", b"")
+    result = run_git(f"{directory}/main", *command, check=False)
+    return [*results, (result.returncode == 0, f"exit status of {command} after the heal", (result.returncode, result.stderr), 0)]
+
+
+def test_commands(simulation):
+    simulation.run_sim("link", "vancouver", "tokyo", "--rtt", "4ms")
+    host_root = root = simulation.get_mount_point("vancouver-1")
+    if "--container" in sys.argv:
+        root = simulation.start_mount("container", "vancouver", launcher=("unshare", "--fork", "--kill-child=TERM", "--pid"))
+
+    def run_cases(function):
+        with concurrent.futures.ThreadPoolExecutor(len(CASES)) as executor:
+            for results in executor.map(lambda index: function(f"{root}/cases/{index}", *CASES[index]), range(len(CASES))):
+                for result in results or ():
+                    report_result(*result)
+
+    run_cases(create_repositories)
+    simulation.run_roamfs("hold", f"{host_root}/cases", "--at", "vancouver", check=True)
+    for index, (path, *_) in enumerate(CASES):
+        simulation.run_roamfs("move", f"{host_root}/cases/{index}/main/{path}", "--to", "tokyo", "--wait", check=True)
     if not IS_CONTROL:
         simulation.run_sim("partition", "vancouver", "tokyo")
         time.sleep(7)
-    for name, *arguments in ("clone", "fetch"), ("main", "push", "--mirror", "../mirror"), ("main", "clean", "-fd"):
-        result = run_git(f"{root}/{name}", *arguments, check=False)
-        print(arguments, "exited with", result.returncode, result.stdout, result.stderr)
+    run_cases(run_in_cut)
     simulation.run_sim("heal")
     time.sleep(5)
-    for name, revision in ("clone", "origin/feature/lighting"), ("mirror", "feature/lighting"), ("mirror", "feature/layout"):
-        result = run_git(f"{root}/{name}", "show", f"{revision}:tool.py", check=False)
-        report_result(result.stdout == "saved", f"{revision} in {name}", repr(result.stdout or result.stderr), "'saved'")
-    outcome = get_errno_name(read_file, f"{nested}/uncommitted.py")
-    report_result(outcome == "success", "read of the nested repository's file after git clean", outcome, "success")
+    run_cases(verify_repositories)
 
 
 run_test(test_commands, "--sites", "2")

@@ -1,0 +1,108 @@
+package fusefs
+
+import (
+	"maps"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
+)
+
+// Git ignores each error while it lists its loose refs, and would report those refs as absent, or with their older packed values. It then
+// calls stat(2) on packed-refs, opens that file if it has changed, and exits if the open fails. So after a refusal in such a
+// listing, the process finds a changed file that it cannot open (journal/bug-750-git-takes-refusal-for-absence.md).
+
+// packedRefsName gets no timeout, so that each use of it reaches the mount.
+const packedRefsName = "packed-refs"
+
+var refsPathPattern = regexp.MustCompile(`(^|/)refs(/|$)`)
+
+// gitValueOptions are the options before Git's command that take the next argument as their value.
+var gitValueOptions = []string{"-C", "-c", "--attr-source", "--config-env", "--git-dir", "--namespace", "--shallow-file", "--super-prefix", "--work-tree"}
+
+// readGitCommand returns the Git command that thread runs, such as "push", or "" for another or an unknown program.
+func readGitCommand(thread uint32) string {
+	arguments, _ := procfs.Thread(thread).ReadFile("cmdline")
+	return parseGitCommand(strings.Split(arguments, "\x00"))
+}
+
+func parseGitCommand(arguments []string) string {
+	program := filepath.Base(arguments[0])
+	if command, isDashed := strings.CutPrefix(program, "git-"); isDashed {
+		return command
+	}
+	for index := 1; program == "git" && index < len(arguments); index++ {
+		if slices.Contains(gitValueOptions, arguments[index]) {
+			index++
+		} else if !strings.HasPrefix(arguments[index], "-") {
+			return arguments[index]
+		}
+	}
+	return ""
+}
+
+// isInRefListing reports whether the caller has a directory of refs open, or may be opening one. The read of a single ref begins with a stat.
+func (fs *fileSystem) isInRefListing(request request) bool {
+	thread := procfs.Thread(request.Pid)
+	for _, path := range thread.IterateDescriptors {
+		if refsPathPattern.MatchString(path) && !strings.HasSuffix(path, ".lock") {
+			return true
+		}
+	}
+	path := readFirstPath(thread)
+	if path == "" {
+		path, _ = fs.cache.GetKernelPath(request.NodeId)
+	}
+	return refsPathPattern.MatchString(path) && !isInPathStat(thread)
+}
+
+// recordListingRefusal must precede the reply to a request that is refused.
+func (fs *fileSystem) recordListingRefusal(request request) {
+	if readGitCommand(request.Pid) == "" || !fs.isInRefListing(request) {
+		return
+	}
+	users, process := &fs.repositories, getCallerID(request.Pid)
+	users.mutex.Lock()
+	defer users.mutex.Unlock()
+	maps.DeleteFunc(users.hasPartialRefs, func(user processID, _ bool) bool { return user.hasEnded() })
+	if process.pid != 0 {
+		users.hasPartialRefs[process] = true
+	}
+}
+
+// lookUpNameOrPackedRefs serves LOOKUP. An error would not do for a missing packed-refs, which Git would take to be missing still.
+func (fs *fileSystem) lookUpNameOrPackedRefs(lookup request) error {
+	if _, name, _ := parseName[fuse.InHeader](lookup); name.Name != packedRefsName || !fs.repositories.isListingRefused(lookup.Pid) {
+		return fs.lookUpName(lookup)
+	}
+	thread, attributes := lookup.Pid, fuse.Attr{Mode: syscall.S_IFREG | 0o444, Nlink: 1}
+	nodeID := fs.internalNames.addPlaceholder(false, func(request request) error {
+		switch {
+		case request.Pid != thread:
+			fs.retries.recordRetry(request.Pid, "")
+			return errPlaceholder
+		case request.Opcode == fusedev.OpGetattr:
+			fusedev.NewOutput[fuse.AttrOut](request.Request).Attr = attributes
+			return nil
+		}
+		return errReferencesUnknown
+	})
+	*fusedev.NewOutput[fuse.EntryOut](lookup.Request) = fuse.EntryOut{NodeId: nodeID, Attr: attributes}
+	return nil
+}
+
+func (users *repositoryUsers) isListingRefused(thread uint32) bool {
+	if !users.hasRefusals.Load() {
+		return false
+	}
+	process := getCallerID(thread)
+	users.mutex.Lock()
+	defer users.mutex.Unlock()
+	return users.hasPartialRefs[process]
+}
