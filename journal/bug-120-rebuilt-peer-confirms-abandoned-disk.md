@@ -11,3 +11,6 @@
 **Tests.** `TestRebuiltPeerDoesNotConfirmANodeThatMissedARestore`, and the script `operator/missed_restore_spreads_map_through_replaced_disk`.
 On Linux 7.3 the script fails before the fix of bug 119, and passed 5 of 5 runs with that fix alone, whose rule for site maps hides the wrong confirmation.
 The test fails with that fix alone. Its first version did not: the peers had never recorded the fourth node.
+
+Later fixes stop the node earlier, so this test and that of bug 119 now pass without the rule. It still decides if whole machines were reverted, whose nodes know of no restore.
+`TestPeerWithANewDiskConfirmsNoNodeThatHasAConflict` fails without it.

@@ -7,6 +7,8 @@
 but only if their witness file is from the current boot. No data is lost: the script empties the objecting node, as `status` says, and reads the file.
 
 Another site's record has the same effect without a reboot, if the copies stop between that record and their admission. [Bug 123](bug-123-test-discarded-admitted-copies.md) says why the record must come first.
+`operator/disks_rejected_after_recorded_copies` widens that interval with a third site that stops after its agreement. In one run that then started on the copies again, the site served its saved file.
+The recording site sees the same if the third site has answered too, and the copies have then saved files in a cut. If they ran on other machines, so do the originals. So they must be rejected while that third site is silent, and always with two sites.
 
 **Tried and removed.** I let each original ignore an objection about states that had not served (`obeysObjection`). The script then passed.
 But I also ran it with three more steps: the objecting node stops, the copies get `site accept-disks`, and they save the file again. On Linux 7.3 the site then served from the originals and lacked that save,

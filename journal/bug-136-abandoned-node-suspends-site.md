@@ -19,3 +19,6 @@ which no site does that has removed it. Cost: a removed site that starts in isol
 **Tests.** `TestNodeThatMissedARestoreReportsNoSiteRemoval`, `TestSiteRemovalByAnAbandonedMajorityIsNotStored` and `operator/abandoned_node_suspends_restored_site` fail without the fix and pass with it, on Linux 7.3.0.
 With `--no-crash`, the tester's first check expected london to serve while tokyo-3 objects to copies that have never served. Those look like a start on outdated disks, and must obey.
 That check now expects london to wait for tokyo, `status` to name tokyo-3 as the cause of tokyo's suspension, and both sites to refuse reads. The second, after tokyo-3 was emptied, is unchanged.
+
+**Wrong advice.** For the first 10 s of that objection, `status` showed the cause of a node that asked for `site accept-disks`, which overrules no objection. It now shows the objection.
+The script no longer waits for that, and fails without the fix. `TestSuspensionNamesAnObjectionInsteadOfAnAcceptance` covers it too.

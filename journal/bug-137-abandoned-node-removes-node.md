@@ -13,8 +13,9 @@ so the fixes of [bug 126](bug-126-two-nodes-missed-restore.md) and [bug 127](bug
 
 **Cost.** A removed node asks a serving peer again at each start, and waits while there is none. One that had also missed a restore waits instead of exiting.
 
-**A second case**, from reading and without a test. A restored node that had not served yet still exited if abandoned nodes served. A copy now takes no such removal before it has served,
+**A second case**, from reading. A restored node that had not served yet still exited if abandoned nodes served. A copy now takes no such removal before it has served,
 so a removed node that starts on a copy waits instead of exiting.
 
 **Tests.** `TestNodesThatMissedARestoreYieldToTheNodesThatTheyHaveRemoved` and `operator/abandoned_nodes_remove_restored_node` fail without the fix and pass with it, on Linux 7.3.0.
-`TestNodeThatWasDownDuringItsRemovalExitsAtEachStart` covers a real removal. The third rule has no test of its own.
+`TestNodeThatWasDownDuringItsRemovalExitsAtEachStart` covers a real removal. `TestCopyObeysNoRemovalBeforeItHasServed` and
+`TestRestoredNodeObeysNoRemovalOfANodeThatMissedTheRestore` each fail without their condition in `ObeysRemoval`. The third rule has no test of its own.

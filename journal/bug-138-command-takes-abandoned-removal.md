@@ -9,6 +9,8 @@ From reading: `site remove` of another site would have removed that one too, wit
 
 **Cost.** With a cluster file from before a removal, commands list the removed site as unreachable while no other site serves.
 
-**What remains.** A majority of abandoned disks reports the removal while it serves, and so does a paused node from its resumption until it loses its leader.
+**A second case.** A majority of abandoned disks reports the removal while it serves, and so does a paused node from its resumption until it loses its leader. They cannot know better ([bug 106](bug-106-old-disks.md)).
+`status` now keeps a row for a site that answers although another reports its removal. `operator/abandoned_majority_reports_site_removal` fails without that, and `TestStatusNamesARunningSiteThatAnotherHasRemoved` covers it.
+I expected `site remove` of a fourth site to spread the removal to a restored one. In a run on Linux 7.3.0 it was refused, because the restored site was suspended as outdated.
 
 **Tests.** `TestNodeThatMissedARestoreReportsNoSiteRemoval` and the check of `status` in `operator/abandoned_node_suspends_restored_site` fail without the fix and pass with it, on Linux 7.3.0. The rule for recovery steps has no test of its own.

@@ -12,7 +12,8 @@ Mounts that had seen that position refused the originals as restored. I found bo
 **Fix.** A copy ignores the Raft messages of admitted peers until it is admitted or accepted. A node that serves takes a history only from a peer that is admitted or has a current disk.
 The announcer and `recordServedHistory` check the admission after they have read the history.
 
-**Tests.** `TestUnadmittedCopyFormsNoMajorityWithAnAdmittedNode` and `TestAdmittedNodeAnnouncesNoRunOfUnadmittedCopies` fail without the fix. The order of the two reads has no test, and the bug has no script on real processes.
+**Tests.** `TestUnadmittedCopyFormsNoMajorityWithAnAdmittedNode` and `TestAdmittedNodeAnnouncesNoRunOfUnadmittedCopies` fail without the fix. The order of the two reads has no test.
+`operator/mount_refuses_disks_after_unadmitted_copy` shows the bug on real processes before the fix. Its first version started only one copy, which never got verified.
 With 24 clusters on 4 cores and Linux 7.3.0, seed 0 failed in 3 of 48 runs before, and in 0 of 168 after.
 
 **Cost.** If one node starts on a copy, and a second one stops between that copy's verification and its admission, the site has no quorum until the second returns or `site accept-disks` runs.

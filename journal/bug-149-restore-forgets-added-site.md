@@ -1,9 +1,15 @@
-# Bug 149: a restored cluster forgets a site that was added after the backup (open)
+# Bug 149: a restored cluster forgets a site that was added after the backup
 
 **Found by** the independent tester of the operator's tools (a model). The added site is `healthy`, and its mounts get `EHOSTUNREACH`. Only the link rows of `status` show the fault.
 
-**Cause.** Neither the restored site maps nor the nodes' old cluster files have that site. With the new cluster file it works, and the manual now has that step.
+**Cause.** Neither the restored site maps nor the nodes' old cluster files have that site.
+A `site add` that has failed at one site leaves the same state there.
 
-**No fix was tried.** `status` should name the cause and the remedy.
+**Fix.** A site knows the sites for which its nodes report a link. `status` shows a site as `unknown to` each serving site that does not, with the remedy.
+`site accept-disks`, which the added site needs anyway, then announces it to those, and announces to it the sites that it lacks.
 
-**Test** (Linux 7.3.0-fc-v892): `operator/restore_forgets_added_site`, an expected failure.
+Rejected: letting a node add any site whose certificate it accepts. It would lack the addresses, and `site add` needs an administrator.
+
+**Cost.** `site accept-disks` asks all sites once the accepted one serves, so it returns up to 6 s later in a cut.
+
+**Tests** (Linux 7.3.0-fc-v892): `TestSiteThatAnotherLacksIsReportedAndAnnounced`, and `operator/restore_forgets_added_site`, which fails without the fix.

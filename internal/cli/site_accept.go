@@ -20,6 +20,6 @@ serves nothing if another site has seen a later state. Use it only when "roamfs 
 			return err
 		}
 		change.printProgress("%s serves.", name)
-		return nil
+		return change.client.CompleteAddition(change.command.Context(), site)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -46,12 +47,18 @@ site directly. The command fails only if no site answers.`,
 func writeStatus(table io.Writer, status *admin.Status) {
 	fmt.Fprintln(table, "SITE\tCAPACITY\tAVAILABLE\tMOVES IN FLIGHT\tSHARDS")
 	for _, site := range status.Sites {
-		if site.IsReachable {
+		switch {
+		case site.IsReachable:
 			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\n", site.Name,
 				humanize.IBytes(site.CapacityBytes), humanize.IBytes(site.AvailableBytes), site.MovesInFlight, formatShardHealth(site))
-		} else {
+		case len(site.UnknownTo) > 0:
+			fmt.Fprintf(table, "%s\t-\t-\t-\tunreachable, and %s\n", site.Name, formatUnknownSite(site))
+		default:
 			fmt.Fprintf(table, "%s\t-\t-\t-\tunreachable: %s\n", site.Name, site.Error)
 		}
+	}
+	for _, name := range status.RunningRemovedSites {
+		fmt.Fprintf(table, "%s\t-\t-\t-\trunning, but removed according to another site: stop its nodes, unless that site has missed a restore\n", name)
 	}
 	fmt.Fprintln(table, "\nNODE\tREPLICAS\tLEADERS\tMOUNTS\tDATA\tCACHE\tAVAILABLE\tSTATE")
 	for _, site := range status.Sites {
@@ -81,9 +88,17 @@ func writeTraffic(table io.Writer, traffic admin.Traffic) {
 	writeShares("MOUNT", traffic.Mounts)
 }
 
+func formatUnknownSite(site admin.SiteStatus) string {
+	return fmt.Sprintf(`unknown to %s: repeat "roamfs site add". If a restore has undone that command, first empty the disks of %s`,
+		strings.Join(site.UnknownTo, " and "), site.Name)
+}
+
 func formatShardHealth(site admin.SiteStatus) string {
 	if site.Suspension != "" {
 		return "suspended: " + site.Suspension
+	}
+	if len(site.UnknownTo) > 0 {
+		return formatUnknownSite(site)
 	}
 	health := "healthy"
 	if count := len(site.UnderReplicatedShards); count > 0 {

@@ -124,6 +124,16 @@ func TestNodesThatMissedARestoreYieldToTheNodesThatTheyHaveRemoved(t *testing.T)
 		requireNoError(t, errors.Join(c.Admin.DrainNode(t.Context(), 1, number, func(int) {}), c.Admin.RemoveNode(t.Context(), 1, number)))
 		_ = c.WaitForNodeExit(number) // It reports its removal.
 	}
+	waitForAbandonedNodes := func(description string, isExpected func(*pb.AdminResponse) bool) {
+		for number := uint32(4); number <= 5; number++ {
+			c.WaitUntil(description, func() bool {
+				resetAdminClient(c)
+				response, err := c.Admin.Call(t.Context(), &pb.AdminRequest{Site: 1, Node: number, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_NODE_STATUS}})
+				return err == nil && isExpected(response)
+			})
+		}
+	}
+	waitForAbandonedNodes("the node has stored both removals", func(response *pb.AdminResponse) bool { return len(response.Map.RemovedNodes) == 2 })
 	stopNodes(t, c, keepDisk, 3, 4, 5)
 	stopNodes(t, c, restoreBackup, 1, 2, 3)
 	startNodes(c, 1, 2, 3)
@@ -135,14 +145,22 @@ func TestNodesThatMissedARestoreYieldToTheNodesThatTheyHaveRemoved(t *testing.T)
 	startNodes(c, 4, 5)
 	waitUntilServing(t, c, 1)
 	startNodes(c, 1, 2)
-	for number := uint32(4); number <= 5; number++ {
-		c.WaitUntil("the node has the restored site map", func() bool {
-			resetAdminClient(c)
-			response, err := c.Admin.Call(t.Context(), &pb.AdminRequest{Site: 1, Node: number, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_SITE_MAP}})
-			return err == nil && len(response.Map.RemovedNodes) == 0
-		})
+	isSuspendedWithOwnMap := func(response *pb.AdminResponse) bool {
+		return len(response.Map.RemovedNodes) > 0 && strings.Contains(response.Nodes[0].Suspension, admin.ObjectionCause)
 	}
-	stopNodes(t, c, keepDisk, 1, 2)
+	waitForAbandonedNodes("the node is suspended", isSuspendedWithOwnMap)
+	c.WaitUntil("node 1 or 2 leads each group", func() bool {
+		leaderCount := 0
+		for number := uint32(1); number <= 2; number++ {
+			leaderCount += c.GetNode(number).CountLedGroups()
+		}
+		return leaderCount == 2
+	})
+	time.Sleep(6 * time.Second) // Nodes 4 and 5 would take the map of a leader from its next broadcast.
+	waitForAbandonedNodes("the suspended node has its own site map", isSuspendedWithOwnMap)
+	startNodes(c, 3)
+	waitForAbandonedNodes("the node has the restored site map", func(response *pb.AdminResponse) bool { return len(response.Map.RemovedNodes) == 0 })
+	stopNodes(t, c, keepDisk, 1, 2, 3)
 	startNodes(c, 1, 2, 3)
 	newTestMount(c, 1).verifyFiles(t, files)
 }

@@ -44,3 +44,6 @@ func (node *Node) ToggleDegradation(delay time.Duration) {
 
 // IsDegraded reports the health that the node must announce.
 func (node *Node) IsDegraded() bool { return node.isDegraded(node.number) }
+
+// CountLedGroups includes the site map group.
+func (node *Node) CountLedGroups() int { return len(node.announcer.listLedGroups()) }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -46,18 +47,16 @@ func (admission *siteAdmission) describeSuspension() (cause string, needsAdminis
 		return fmt.Sprintf("the disks of %s %s. If the site has ever served, start its nodes on the current disks, with the current cluster file. "+
 			"Otherwise found it with %s", siteName, admin.NewDisksCause, acceptCommand), true
 	case len(identity.ObjectingNodes) > 0 && identity.Incarnation != 0:
-		return fmt.Sprintf("%s has seen a state that the disk of %s lacks. Start the nodes of %s on their current disks. "+
-			"If the first has missed a restore, stop all nodes, empty its data directory, and start them again",
-			node.formatNodeNames(identity.ObjectingNodes...), node.formatNodeNames(node.number), siteName), admission.hasTimedOut()
+		return node.describeObjection(identity.ObjectingNodes), admission.hasTimedOut()
 	case bestState == pb.DiskState_DISK_STATE_UNPROVEN || bestState == pb.DiskState_DISK_STATE_COPIED && len(node.listOtherSites()) == 0:
-		return fmt.Sprintf("the disks of %s may be outdated: they were copied or rolled back, and no other site can prove them current. "+
-			"Start its nodes on the current disks, or run %s", siteName, acceptCommand), true
+		return fmt.Sprintf("the disks of %s %s: they were copied or rolled back, and no other site can prove them current. "+
+			"Start its nodes on the current disks, or run %s", siteName, admin.UnprovenDisksCause, acceptCommand), true
 	case identity.VerifiedRunID == 0 && len(identity.MissingNodes) > 0:
 		return fmt.Sprintf("%s is waiting for %s", node.formatNodeNames(node.number), node.formatNodeNames(identity.MissingNodes[0])), false
 	}
 	if site := admission.election.getLaterSite(); site != 0 {
-		return fmt.Sprintf("%s has seen a state that the disk of %s lacks. Start all nodes of %s on their current disks",
-			node.getSiteName(site), node.formatNodeNames(node.number), siteName), admission.hasTimedOut()
+		return fmt.Sprintf("%s %s %s lacks. Start all nodes of %s on their current disks",
+			node.getSiteName(site), admin.ObjectionCause, node.formatNodeNames(node.number), siteName), admission.hasTimedOut()
 	}
 	if identity.VerifiedRunID != 0 && admission.needsHistoryRun() {
 		return fmt.Sprintf("%s is waiting for a leader of its site map, which is on %s. Start those nodes; if they are lost, %s ends the wait",
@@ -76,6 +75,17 @@ func (admission *siteAdmission) describeSuspension() (cause string, needsAdminis
 	}
 	return fmt.Sprintf("%s is waiting for %s to confirm that its disks are current; %s ends the wait",
 		siteName, strings.Join(names, ", "), acceptCommand), false
+}
+
+func (node *Node) describeObjection(objectingNodes []uint32) string {
+	name, siteName, removedNodes := node.formatNodeNames(node.number), node.getSiteName(node.site), node.watcher.GetMap().RemovedNodes
+	cause := fmt.Sprintf("%s %s %s lacks", node.formatNodeNames(objectingNodes...), admin.ObjectionCause, name)
+	if slices.ContainsFunc(objectingNodes, func(number uint32) bool { return !slices.Contains(removedNodes, number) }) {
+		return fmt.Sprintf("%s. Start the nodes of %s on their current disks. "+
+			"If the first has missed a restore, stop all nodes, empty its data directory, and start them again", cause, siteName)
+	}
+	return fmt.Sprintf("%s. The first was removed, but runs on a restored disk. If that restore is the latest, move the data directory of %s aside. "+
+		"Otherwise stop the machines of all removed nodes, and restart the nodes of %s", cause, name, siteName)
 }
 
 func (node *Node) formatNodeNames(numbers ...uint32) string {

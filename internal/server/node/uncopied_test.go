@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -87,6 +88,11 @@ func TestSavesResumeAfterTwoNodesOfAnExtentSetHaveDied(t *testing.T) {
 			}
 			if status := c.Admin.GetSiteStatus(ctx, 1); len(status.UnderReplicatedShards) != 1 || !status.GetNode(2).HasUncopiedData || c.Admin.RemoveNode(ctx, 1, 2) == nil {
 				t.Fatalf("status is %+v, expected an under-replicated shard and a node 2 that cannot be removed", status)
+			}
+			drainContext, cancelDrain := context.WithTimeout(ctx, time.Minute)
+			defer cancelDrain()
+			if err := c.Admin.DrainNode(drainContext, 1, 2, func(int) {}); err == nil || !strings.Contains(err.Error(), "the only copy") {
+				t.Fatalf("the drain of node 2 gives %v, expected an error about its uncopied data", err)
 			}
 
 			if err := os.RemoveAll(c.GetDataDirectory(1)); err != nil {

@@ -68,7 +68,8 @@ func (witness *witnessFile) loadRecord() error {
 		return err
 	}
 	if len(content) != binary.Size(record) {
-		return errors.New("it has other content than a node writes, and is not overwritten")
+		return errors.New("it has other content than a node writes, and is not overwritten: correct --witness, " +
+			"or delete the file if it is a damaged witness file and --data is the node's current directory")
 	}
 	if err := binary.Read(bytes.NewReader(content), binary.BigEndian, &record); err == nil && record.NodeHash == witness.nodeHash {
 		witness.previous = &record

@@ -10,8 +10,15 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// NewDisksCause is part of the SiteStatus.Suspension of a site that is new, as far as its nodes can tell.
-const NewDisksCause = "have never served"
+// These are parts of SiteStatus.Suspension.
+const (
+	// NewDisksCause means that the site is new, as far as its nodes can tell.
+	NewDisksCause = "have never served"
+	// UnprovenDisksCause means that its disks are copies, which need AcceptDisks.
+	UnprovenDisksCause = "may be outdated"
+	// ObjectionCause means that a node or a site objects to the disk of one node.
+	ObjectionCause = "has seen a state that the disk of"
+)
 
 // acceptanceTimeout includes the 10 s for which a site waits for another that is reachable and not yet founded.
 const acceptanceTimeout = changeTimeout + 10*time.Second
@@ -24,7 +31,7 @@ func (client *Client) AcceptDisks(ctx context.Context, site uint32) error {
 	isAccepted := map[uint32]bool{}
 	for deadline := time.Now().Add(acceptanceTimeout); ; {
 		status := client.GetSiteStatus(ctx, site)
-		if status.IsReachable && status.Suspension == "" && len(status.LeaderlessShards) == 0 {
+		if status.isServing() {
 			return nil
 		}
 		if time.Now().After(deadline) {

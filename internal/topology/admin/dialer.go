@@ -35,8 +35,9 @@ func (dialer *dialer) callNode(ctx context.Context, request *pb.AdminRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	for range entrySite.Nodes {
-		index := dialer.nodeIndex.Load()
+	firstIndex := dialer.nodeIndex.Load() // Concurrent calls advance nodeIndex too, also those to other sites.
+	for offset := range uint32(len(entrySite.Nodes)) {
+		index := firstIndex + offset
 		node := entrySite.Nodes[int(index)%len(entrySite.Nodes)].Number
 		peer := dialer.pool.GetPeer(node, config.GetDialAddress(dialer.identity.Site, node), transport.LaneBulk)
 		var encoded []byte

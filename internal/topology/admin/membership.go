@@ -70,6 +70,18 @@ func (client *Client) AnnounceSite(ctx context.Context, receiver uint32, site *c
 	return client.changeMembership(ctx, receiver, buildAddition(site, site.Nodes...))
 }
 
+// CompleteAddition announces site to each serving site that lacks it, and those that it lacks to site.
+func (client *Client) CompleteAddition(ctx context.Context, site uint32) (err error) {
+	for _, receiver := range client.GetStatus(ctx).Sites {
+		for _, announced := range client.GetConfig().Sites {
+			if (receiver.Number == site || announced.Number == site) && receiver.lacksSite(announced.Number) {
+				err = errors.Join(err, client.AnnounceSite(ctx, receiver.Number, &announced))
+			}
+		}
+	}
+	return err
+}
+
 // DrainNode moves all replicas off node and returns when it has none. It calls reportProgress with
 // each new count. The site continues if ctx ends, or once it has enough active nodes and space again.
 func (client *Client) DrainNode(ctx context.Context, site, node uint32, reportProgress func(replicaCount int)) error {
@@ -96,6 +108,11 @@ func (client *Client) DrainNode(ctx context.Context, site, node uint32, reportPr
 		}
 		if replicaCount == 0 {
 			return nil
+		}
+		isUncopiedVoter := func(set *pb.ReplicaSet) bool { return slices.Contains(set.UncopiedVoters, node) }
+		if status.GetNode(node).Error != "" && slices.ContainsFunc(status.Map.GetExtentSets(), isUncopiedVoter) {
+			return fmt.Errorf("the drain of %q waits, because it is down and may have the only copy of some file data: "+
+				"start it, on an empty disk only if that data is lost, and repeat the command", client.GetNodeName(node))
 		}
 		// The first status may have the map from before the change.
 		if sitemap.FindNode(status.Map, node).GetState() == pb.SiteNodeState_SITE_NODE_STATE_DRAINING {

@@ -73,11 +73,6 @@ func findLiveLink(sites []SiteStatus, siteMask uint32) error {
 	return nil
 }
 
-// listSiteStatuses asks all sites at once. An answer can reveal that the cluster file lacks a site or has a removed one.
-func (client *Client) listSiteStatuses(ctx context.Context) []SiteStatus {
-	return askAllSites(client, func(site uint32) SiteStatus { return client.GetSiteStatus(ctx, site) })
-}
-
 // askAllSites returns the result of ask for each site, including those that client learns of meanwhile.
 func askAllSites[Answer any](client *Client, ask func(site uint32) Answer) (answers []Answer) {
 	bySite := map[uint32]*Answer{}

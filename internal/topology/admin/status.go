@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/health"
@@ -18,6 +19,8 @@ type Status struct {
 	Links                 []LinkStatus `json:"links"`
 	MovesInFlight         uint64       `json:"moves_in_flight"`
 	UnderReplicatedShards int          `json:"under_replicated_shards"`
+	// RunningRemovedSites have answered, although another site reports their removal. That site may have missed a restore.
+	RunningRemovedSites []string `json:"running_removed_sites,omitempty"`
 }
 
 // SiteStatus is the state of one site. If Error is set, only Name and Number are.
@@ -30,6 +33,8 @@ type SiteStatus struct {
 	Suspension string `json:"suspension,omitempty"`
 	// IsOutdated means that the site needs other disks, or an administrator's acceptance of these.
 	IsOutdated bool `json:"outdated"`
+	// UnknownTo has the serving sites that lack this one, after a restore or a failed "site add". Only GetStatus sets it, also with Error.
+	UnknownTo []string `json:"unknown_to,omitempty"`
 	// CapacityBytes and AvailableBytes count file data, with replication taken into account.
 	CapacityBytes  uint64   `json:"capacity_bytes"`
 	AvailableBytes uint64   `json:"available_bytes"`
@@ -50,6 +55,8 @@ type SiteStatus struct {
 
 	Map   *pb.SiteMap `json:"-"`
 	links []LinkStatus
+	// linkedSites is the bit set of the sites that any of its nodes knows.
+	linkedSites uint32
 }
 
 // NodeStatus is the state of one node.
@@ -103,8 +110,27 @@ type LinkStatus struct {
 
 // GetStatus asks all sites at once. A site that does not answer is reported as unreachable.
 func (client *Client) GetStatus(ctx context.Context) *Status {
-	status := &Status{Cluster: client.GetConfig().Name, Sites: client.listSiteStatuses(ctx), Links: []LinkStatus{}}
-	for _, site := range status.Sites {
+	var reachableSites atomic.Uint32
+	config := client.GetConfig()
+	status := &Status{Cluster: config.Name, Links: []LinkStatus{}}
+	status.Sites = askAllSites(client, func(number uint32) SiteStatus {
+		site := client.GetSiteStatus(ctx, number)
+		if site.IsReachable {
+			reachableSites.Or(1 << number)
+		}
+		return site
+	})
+	for _, site := range config.Sites {
+		if reachableSites.Load()&client.GetConfig().GetRemovedSiteMask()&(1<<site.Number) != 0 {
+			status.RunningRemovedSites = append(status.RunningRemovedSites, site.Name)
+		}
+	}
+	for index, site := range status.Sites {
+		for _, other := range status.Sites {
+			if other.lacksSite(site.Number) {
+				status.Sites[index].UnknownTo = append(status.Sites[index].UnknownTo, other.Name)
+			}
+		}
 		status.Links = append(status.Links, site.links...)
 		status.MovesInFlight += site.MovesInFlight
 		status.UnderReplicatedShards += len(site.UnderReplicatedShards)
@@ -135,11 +161,23 @@ func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus
 	status.IsOutdated = status.Suspension != "" && slices.ContainsFunc(response.Nodes, (*pb.NodeStatus).GetIsOutdated)
 	status.IsMapUnderReplicated = lacksVoter(leaders[sitemap.MapGroup], response.Map.GetMapGroup(), response.Nodes)
 	for _, node := range response.Nodes {
+		for _, link := range node.Links {
+			status.linkedSites |= 1 << link.PeerSite
+		}
 		status.Mobility.addCounters(node.Mobility)
 		status.Nodes = append(status.Nodes, client.summarizeNode(node, response, leaders))
 	}
 	status.links = client.summarizeLinks(status.Name, response.Nodes)
 	return status
+}
+
+func (status SiteStatus) isServing() bool {
+	return status.IsReachable && status.Suspension == "" && len(status.LeaderlessShards) == 0
+}
+
+// lacksSite reports whether this site serves without knowing the other site number.
+func (status SiteStatus) lacksSite(number uint32) bool {
+	return status.isServing() && number != status.Number && status.linkedSites&(1<<number) == 0
 }
 
 // GetNode returns the status of a node, or the zero value if the site has no such node.
@@ -163,6 +201,12 @@ func findSuspension(nodes []*pb.NodeStatus, hasLeader bool) (cause string) {
 		}
 		if node.IsOutdated && !isOutdated || node.IsOutdated == isOutdated && len(node.Suspension) > len(cause) {
 			cause, isOutdated = node.Suspension, node.IsOutdated
+		}
+	}
+	// An acceptance overrules no objection.
+	for _, node := range nodes {
+		if strings.Contains(cause, UnprovenDisksCause) && strings.Contains(node.Suspension, ObjectionCause) {
+			return node.Suspension
 		}
 	}
 	return cause

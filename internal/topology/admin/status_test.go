@@ -46,3 +46,10 @@ func TestShardIsHealthyOnlyIfAnyDiskMayBeLost(t *testing.T) {
 		}
 	}
 }
+
+func TestSuspensionNamesAnObjectionInsteadOfAnAcceptance(t *testing.T) {
+	nodes := []*pb.NodeStatus{{Suspension: ObjectionCause}, {Suspension: UnprovenDisksCause, IsOutdated: true}}
+	if cause := findSuspension(nodes, false); cause != ObjectionCause {
+		t.Errorf("the cause is %q, expected %q", cause, ObjectionCause)
+	}
+}

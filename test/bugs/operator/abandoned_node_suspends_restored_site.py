@@ -86,7 +86,6 @@ def check_restore(cluster):
         # tokyo's copies have never served, so they obey the objection of tokyo-3 until it is emptied.
         cause = cluster.describe_site("london")
         report_result("first-check: london", cause, "london is waiting for tokyo", cause.startswith("london is waiting for tokyo"))
-        poll_until(lambda: "tokyo-3" in cluster.describe_site("tokyo"), 15)  # `status` prefers an objection once it has stood for 10 s.
         cause = cluster.describe_site("tokyo")
         report_result("first-check: tokyo's suspension", cause, "tokyo-3 has seen a state", "tokyo-3 has seen a state" in cause)
         for site in SITE_NAMES:

@@ -27,7 +27,7 @@ def run_restore(cluster):
     for name in RESTORED_NODES:
         copy_directory(cluster.get_data_directory(name), cluster.directory / name)
     cluster.start_nodes(*RESTORED_NODES)
-    wait_until(lambda: read_file(path) == b"version 1", "tokyo serves with two nodes")
+    wait_until(lambda: cluster.describe_site("tokyo") == "serves" and read_file(path) == b"version 1", "tokyo serves with two nodes")
     write_file(path, b"version 2")
     time.sleep(2)
     cluster.stop_mount("tokyo-ws")

@@ -4,6 +4,7 @@ The operator retires london as the refusal of `site remove` says: "move its file
 seal --copy-at, and stop its nodes first". `move` counts only the sealed trees that another site owns. It says nothing
 about one that the destination owns and whose extents stay at london, so its saved file is lost.
 
+--no-move leaves the `move` out, and expects that `site remove` names the tree.
 --control moves the subdirectory to tokyo before the seal.
 """
 from operator_common import *
@@ -23,6 +24,12 @@ def run_site_retirement(cluster):
     if (owner := json.loads(cluster.run_command("where", tokyo / "show/v1", "--json").stdout)["owner"]) != "tokyo":
         raise SetupError(f"the owner of the sealed tree is {owner}, not tokyo")
 
+    if "--no-move" in sys.argv and not IS_CONTROL:
+        cluster.stop_mount("london-ws")
+        cluster.stop_nodes(*list_node_names("london"))
+        result = cluster.run_admin_command("site", "remove", "london", check=False)
+        print(result.stdout, result.stderr)
+        return report_result("`site remove` names the sealed tree", "show/v1" in result.stdout + result.stderr, True)
     result = cluster.run_command("move", tokyo, "--to", "tokyo", "--wait")
     print(result.stderr.strip())
     if "sealed" in result.stdout + result.stderr:

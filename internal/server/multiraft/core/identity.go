@@ -154,7 +154,12 @@ func (node *Node) obeysObjection(remote *peer) bool {
 	hasMissedRestore := node.hasServedWithout(remote) || own.hasServed && remote.record.Incarnation == emptyIncarnation
 	// A witness file that lacks a state which this node has served from was reverted with the disk.
 	isCurrent := own.disk.IsCurrent && (!remote.lacksServedState || remote.record.Incarnation == emptyIncarnation)
-	return remote.objectingIncarnation != 0 && !isCurrent && !hasMissedRestore && !node.isJoiningWithout(remote)
+	return remote.objectingIncarnation != 0 && (remote.hasLedAfterRemoval || !isCurrent && !hasMissedRestore && !node.isJoiningWithout(remote))
+}
+
+// isRejectedByMember reports whether the objection of a node that is not removed stands.
+func (node *Node) isRejectedByMember() bool {
+	return node.identity.isRejected && slices.ContainsFunc(node.peers, func(remote *peer) bool { return !remote.isRemoved && node.obeysObjection(remote) })
 }
 
 func (node *Node) listMissingVerdicts() (missing []uint32) {
@@ -242,14 +247,11 @@ func (node *Node) maySuspectReplicaStart(group *Group) bool {
 	})
 }
 
-// needsRenewal reports whether the node can join its groups only with new replicas. A peer that has no record of
-// this node proves nothing: it may have founded the site again.
+// needsRenewal reports whether the node can join its groups only with new replicas.
 func (node *Node) needsRenewal() bool {
 	own := &node.identity
 	return own.phase != phaseRenewing && (own.incarnation == emptyIncarnation || own.isInconsistent || own.isRejected ||
-		slices.ContainsFunc(node.peers, func(remote *peer) bool {
-			return remote.hasConflict && node.isLeading(remote) && remote.verdict.Incarnation != emptyIncarnation
-		}))
+		slices.ContainsFunc(node.peers, func(remote *peer) bool { return remote.hasConflictingRecord() && node.isLeading(remote) }))
 }
 
 // mayRenew reports whether the site serves, and each group that may have a voter on this node has a leader
@@ -275,7 +277,10 @@ func (node *Node) mayRenew() bool {
 
 // isRenewalSource reports whether remote leads in the history that a new incarnation would join.
 func (node *Node) isRenewalSource(remote *peer) bool {
-	return node.isLeading(remote) && (remote.hasConflict || !node.isVerified())
+	// Removed nodes can reject both followers of a leader at once, which then reports a majority without either.
+	own := &node.identity
+	isDiskKept := own.isRejected && own.incarnation != emptyIncarnation && !own.isInconsistent && !node.isRejectedByMember()
+	return node.isLeading(remote) && (remote.hasConflict || !node.isVerified() && !isDiskKept)
 }
 
 // listOwnGroups returns the groups that are stored or placed on this node.

@@ -31,6 +31,8 @@ type agreement struct {
 	objectingIncarnation uint64
 	// lacksServedState is that of the verdicts with this objection.
 	lacksServedState bool
+	// hasLedAfterRemoval means that the peer has led in another history, although the site map has removed it. Its objection is always obeyed.
+	hasLedAfterRemoval bool
 	// hasNewDisk means that this run is the first to record the peer's incarnation.
 	hasNewDisk bool
 	// siteHistory is the last one that the peer has sent. hasLastSiteRun means that it has the last run that this disk has served in.
@@ -47,14 +49,33 @@ func (remote *peer) hasConfirmed() bool { return remote.verdict != nil && !remot
 // hasConfirmedFromDisk excludes an empty peer, which confirms any disk.
 func (remote *peer) hasConfirmedFromDisk() bool { return remote.hasConfirmed() && !remote.hasEmptyDisk }
 
+// hasConflictingRecord excludes a peer that has no record of this node, which may have founded the site again.
+func (remote *peer) hasConflictingRecord() bool {
+	return remote.hasConflict && remote.verdict.Incarnation != emptyIncarnation
+}
+
 func (node *Node) hasRecentVerdict(remote *peer) bool {
 	return remote.verdict != nil && node.now.Sub(clock.Instant(remote.verdict.RequestTime)) <= verdictLifetime
 }
 
-// isLeading reports whether remote serves now, without this node. Its own belief is no proof: it may have been paused during a restore.
+// isLeading reports whether this node may give up its disk and its site map for those of remote. The restore of a removed node
+// may be earlier or later than the history that has removed it, so its verdict alone only suspends this node.
 func (node *Node) isLeading(remote *peer) bool {
+	return node.reportsLeadership(remote) && (!remote.isRemoved || node.identity.incarnation == emptyIncarnation || node.hasMemberJoined(remote))
+}
+
+// hasMemberJoined reports whether a node that is not removed has left the history of this disk for that of remote.
+func (node *Node) hasMemberJoined(remote *peer) bool {
+	return slices.ContainsFunc(node.peers, func(member *peer) bool {
+		return !member.isRemoved && node.hasRecentVerdict(member) && member.hasConflict && !node.hasServedWithout(member) &&
+			haveDiverged(node.identity.siteHistory, member.siteHistory) && !haveDiverged(member.siteHistory, remote.siteHistory)
+	})
+}
+
+// reportsLeadership reports whether remote serves now, without this node. Its own belief is no proof: it may have been paused during a restore.
+func (node *Node) reportsLeadership(remote *peer) bool {
 	// If each has missed a restore of the other, the objection of a third node shows which restore was abandoned.
-	isOverruled := node.identity.isRejected && remote.verdict.GetHasMissedRestore()
+	isOverruled := remote.verdict.GetHasMissedRestore() && node.isRejectedByMember()
 	return node.hasRecentVerdict(remote) && remote.verdict.IsServing && len(remote.verdict.LedGroups) > 0 &&
 		(!remote.hasConflict || !node.hasServedWithout(remote) || isOverruled)
 }
@@ -231,7 +252,9 @@ func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAcce
 	// recorded its replacement, or has served with a disk that the peer has left since, they are superseded.
 	isSuperseded := envelope.Incarnation < remote.record.Incarnation || own.hasServed && remote.agreedRunID != 0
 	isAbandoned := verdict.HasMissedRestore && !isAccepted
-	if (verdict.IsOutdated || isAbandoned) && !isSuperseded {
+	isRemovedLeader := remote.isRemoved && own.incarnation != emptyIncarnation && remote.hasConflictingRecord() && node.reportsLeadership(remote)
+	remote.hasLedAfterRemoval = remote.hasLedAfterRemoval || isRemovedLeader
+	if (verdict.IsOutdated || isAbandoned) && !isSuperseded || isRemovedLeader {
 		if remote.objectingIncarnation == 0 && own.incarnation != emptyIncarnation {
 			node.config.Logger.Warn("a peer has seen a state that this node's disk lacks", "peer", remote.node, "generation", own.generation)
 		}

@@ -222,6 +222,29 @@ func TestRebuiltPeerDoesNotConfirmANodeThatMissedARestore(t *testing.T) {
 	})
 }
 
+// The restore reverts whole machines. Their nodes do not know of it, so none tells node 4 that it has missed one.
+func TestPeerWithANewDiskConfirmsNoNodeThatHasAConflict(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 4, 1)
+		site.restoreSite(func() {}, 1, 2, 3)
+		for _, machine := range site.Machines {
+			machine.Assessment = core.DiskAssessment{}
+		}
+		site.startNodes(1, 2, 3)
+		site.loop.RunFor(5 * time.Second)
+		site.swapDisk(1, NewDisk(), core.DiskAssessment{})
+		site.startNodes(1)
+		site.waitUntil("the renewal of node 1", 30*time.Second, func() bool { return site.getStatus(1).IsVerified })
+		for _, machine := range site.Machines {
+			machine.IsSuspended = true // Node 4 would be rebuilt if its peers served.
+		}
+		site.startNodes(4)
+		if site.loop.RunUntil(10*time.Second, func() bool { return site.getStatus(4).IsVerified }) {
+			t.Fatal("the abandoned disk of node 4 is confirmed")
+		}
+	})
+}
+
 func TestSiteThatHasJustServedIgnoresAnUnknownNodeThatMissedItsRestore(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 4, 1)

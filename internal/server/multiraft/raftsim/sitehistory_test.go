@@ -10,13 +10,17 @@ import (
 
 // serveInRuns starts nodes, and lets them serve in a site history with runIDs. Their disks are not suspect afterwards.
 func (site *checkedSite) serveInRuns(runIDs []uint64, nodes ...uint32) {
+	site.startNodes(nodes...)
+	site.waitForProgress(10 * time.Second)
+	site.recordRuns(runIDs, nodes...)
+}
+
+func (site *checkedSite) recordRuns(runIDs []uint64, nodes ...uint32) {
 	history := &pb.SiteHistory{}
 	for _, id := range runIDs {
 		history.Tick++
 		history.Runs = append(history.Runs, &pb.SiteRun{Id: id, FirstTick: history.Tick})
 	}
-	site.startNodes(nodes...)
-	site.waitForProgress(10 * time.Second)
 	for _, node := range nodes {
 		machine := site.GetMachine(node)
 		machine.Process.Raft.RecordSiteHistory(site.getStatus(node).Incarnation, history)
@@ -163,5 +167,85 @@ func TestRebuiltNodeRefusesItsAbandonedHistoryBeforeItServes(t *testing.T) {
 			t.Fatal("the new incarnation of node 3 accepts the history with abandoned run 2")
 		}
 		site.waitForConvergence()
+	})
+}
+
+func (site *checkedSite) cutNodes(firstSide []uint32, secondSide ...uint32) {
+	for _, first := range firstSide {
+		for _, second := range secondSide {
+			site.CutLink(first, second)
+			site.CutLink(second, first)
+		}
+	}
+}
+
+// Nodes 1 and 2 run group 0 on copies. Nodes 3 to 5 have removed them, and run groups 1 and 2 in another site history.
+func TestRemovedNodesOnRestoredDisksSuspendNodesAndRebuildNone(t *testing.T) {
+	for name, restartedNodes := range map[string][]uint32{"running": nil, "restarted": {3, 4, 5}} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, seed uint64) {
+				site := startCheckedSite(t, seed, 5, 3)
+				site.serveInRuns([]uint64{1}, 1, 2, 3, 4, 5)
+				site.crashNodes(append([]uint32{1, 2}, restartedNodes...)...)
+				site.startNodes(restartedNodes...)
+				site.loop.RunFor(10 * time.Second)
+				site.recordRuns([]uint64{1, 2}, 3, 4, 5)
+				for _, machine := range site.Machines[2:] {
+					machine.Process.Raft.SetPeers([]uint32{3, 4, 5})
+					machine.Process.Raft.SetRemovedPeers([]uint32{1, 2})
+				}
+				site.cutNodes([]uint32{1, 2}, 3, 4, 5)
+				for _, machine := range site.Machines[:2] {
+					machine.Assessment = suspectDisk
+					site.startNodes(machine.Node)
+					machine.Process.Raft.AcceptDisk()
+				}
+				site.loop.RunFor(10 * time.Second)
+				site.recordRuns([]uint64{1, 3}, 1, 2)
+				site.HealLinks()
+				site.cutNodes([]uint32{1, 2}, 3) // Node 3 still leads when its followers are suspended.
+				site.loop.RunFor(10 * time.Second)
+				site.requireFounderIncarnation(1, 2, 3, 4, 5)
+				for node := uint32(4); node <= 5; node++ {
+					if site.getStatus(node).IsVerified {
+						t.Errorf("node %d serves beside the restored nodes", node)
+					}
+				}
+				site.crashNodes(1, 2, 3, 4, 5)
+				site.startNodes(3, 4, 5)
+				site.waitUntil("group 2 has a leader", 30*time.Second, func() bool { return site.findLeaseHolder(2) != nil })
+			})
+		})
+	}
+}
+
+func TestCopyObeysNoRemovalBeforeItHasServed(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 1)
+		site.serveInRuns([]uint64{1}, 1, 2, 3)
+		abandoned := &pb.SiteHistory{Tick: 2, Runs: []*pb.SiteRun{{Id: 1, FirstTick: 1}, {Id: 2, FirstTick: 2}}}
+		for assessment, expected := range map[core.DiskAssessment]bool{suspectDisk: false, currentDisk: true} {
+			site.swapDisk(1, site.GetMachine(1).Disk, assessment)
+			site.startNodes(1)
+			if actual := site.GetMachine(1).Process.Raft.ObeysRemoval(3, abandoned); actual != expected {
+				t.Errorf("ObeysRemoval is %t with assessment %+v, expected %t", actual, assessment, expected)
+			}
+		}
+	})
+}
+
+func TestRestoredNodeObeysNoRemovalOfANodeThatMissedTheRestore(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 1)
+		site.serveInRuns([]uint64{1}, 1, 2, 3)
+		site.restoreSite(func() { site.serveInRuns([]uint64{1, 2}, 1, 2, 3) }, 1, 2)
+		site.serveInRuns([]uint64{1, 3}, 1, 2)
+		site.crashNodes(1, 2)
+		site.startNodes(1)
+		site.loop.RunFor(30 * time.Second) // No peer confirms it.
+		abandoned := &pb.SiteHistory{Tick: 2, Runs: []*pb.SiteRun{{Id: 1, FirstTick: 1}, {Id: 2, FirstTick: 2}}}
+		if site.GetMachine(1).Process.Raft.ObeysRemoval(3, abandoned) {
+			t.Fatal("node 1 obeys a removal in the history with abandoned run 2")
+		}
 	})
 }
