@@ -16,6 +16,10 @@ under the same name in another directory (`clients/samba_cannot_rename_link_to_o
 - A rename within a directory passes no handle, and the module's search for it failed if the two disagreed. It now records the handle whose path smbd has just split, so it needs no `lstat`.
   At first smbd's own opens of the parents cleared that record, and a rename between directories required nothing.
 
-**Limit.** smbd has no call between setting the pending deletion and the close that takes it back. If it is killed there, and the file has replaced its own link, the last handle deletes that file.
+**Open.** If an smbd process is killed between the request to delete a link and that handle's close, and the file has replaced its own link, the last handle deletes that file
+(`clients/samba_killed_deletion_of_link_takes_file`). smbd calls no module when it records the pending deletion.
+
+**A failed attempt.** The module gave a link's handle its own `name_hash`, the key of that record. That passed the script's first case, but not the second: a rename computes the key again from the path,
+also in the table that the processes share, and calls no module afterwards. It was undone. A second pending deletion as a marker was rejected on paper, because setting one cancels the clients' change notifications.
 
 **Tests** (Linux 7.3.0-fc-v892): `clients/samba_deletes_link_that_replaced_file`; `clients/samba_confuses_handles_of_one_name`, of which 5 cases in 10 failed before the second fix. The case with a renamed ancestor passed before.

@@ -15,8 +15,7 @@ requires the version that the journal had before it (`Operation.required_version
 The independent tester of this fix (a model) found that the VFS `unix-excl`, which takes no shared lock first, was not covered (`guards/sqlite_unix_excl_is_not_fenced`).
 Nor were the writes of smbd, whose locks belong to descriptors. Its `utimes` on such a journal hung, because a change of times is repeated after a lost lock (`clients/samba_journal_is_not_fenced`).
 
-**Limits.** Other programs that protect one file by a lock on another learn of a loss only from the locked file. Nobody writes a super-journal again, so its version does not
-stop a removal that is delayed for over 3 s just after its check.
+**Limits.** Other programs that protect one file by a lock on another learn of a loss only from the locked file. A super-journal needed more: see [753](bug-753-delayed-super-journal-removal.md).
 
 **Cost.** One request to the journal's owner per removal or truncation, and a read of the database's cached inode per write. Not measured. Where all callers are thread 0,
 a connection that has lost its lock fails the commits of the others until it ends its transaction.
@@ -29,3 +28,6 @@ and `clients/sqlite_with_lost_lock_changes_other_journal`, whose four journal mo
 
 **A gap**, found by the same tester. SQLite for Windows unlocks the shared range before each upgrade, which removed the record, so a rollback after a failed upgrade could remove the next holder's journal
 (`clients/samba_failed_upgrade_ends_journal_fence`, which sends those requests itself). The record now outlasts an unlock of exactly that range.
+
+**Another gap.** A lock that `F_SETLKW` had granted got no record, and so none of the checks for SQLite, whose default build does not use that call for it. Both calls now record their result
+(the case "blocking lock" of `TestSQLiteReadFailsAfterRefusedJournal`).

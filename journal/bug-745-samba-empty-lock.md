@@ -10,5 +10,6 @@
 
 **Test** (Linux 7.3.0-fc-v892): `clients/samba_zero_length_lock_is_local`.
 
-**Open**, found by the independent tester of this fix (a model). After a shared lock of length 0, the same handle's exclusive lock of that byte is only shared at other sites
-(`clients/samba_empty_lock_weakens_exclusive_lock`). No fix was tried.
+**A regression**, found by the independent tester of this fix (a model). After a shared lock of length 0, the same handle's exclusive lock of that byte was only shared at other sites.
+smbd's conversion to `fcntl` assumes that an exclusive lock overlaps no older lock, and no other exclusive one. It skips the bytes that the handle has, and downgrades them at a release.
+An exclusive lock now takes its whole range, and a release leaves out a byte that another exclusive lock needs. All six cases of `clients/samba_empty_lock_weakens_exclusive_lock` failed before.

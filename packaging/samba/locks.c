@@ -47,7 +47,9 @@ static int acquire_pending_lock(files_struct *fsp, struct handle_state *state)
 
 	pending_lock = NULL;
 	is_locking_exclusively = lock->lock_type == WRITE_LOCK;
-	is_acquired = set_posix_lock_windows_flavour(fsp, lock->start, get_fcntl_length(lock), lock->lock_type, &lock->context, other_locks, count, &error);
+	/* smbd skips the bytes of other_locks. An exclusive lock needs all of its own, because it can overlap the byte of an empty lock. */
+	is_acquired = set_posix_lock_windows_flavour(fsp, lock->start, get_fcntl_length(lock), lock->lock_type, &lock->context, other_locks,
+						     is_locking_exclusively ? 0 : count, &error);
 	is_locking_exclusively = false;
 	TALLOC_FREE(other_locks);
 	if (!is_acquired) {
@@ -59,6 +61,18 @@ static int acquire_pending_lock(files_struct *fsp, struct handle_state *state)
 	return 0;
 }
 
+static bool is_byte_exclusive(const struct handle_state *state, uint64_t offset)
+{
+	for (size_t index = 0; index < talloc_array_length(state->locks); index++) {
+		const struct lock_struct *lock = &state->locks[index];
+
+		if (lock->lock_type == WRITE_LOCK && offset >= lock->start && offset - lock->start < get_fcntl_length(lock)) {
+			return true;
+		}
+	}
+	return false;
+}
+
 /* release_handle_lock removes the oldest lock of state with the range of lock, as smbd does, and releases its fcntl locks. */
 static void release_handle_lock(files_struct *fsp, struct handle_state *state, const struct lock_struct *lock)
 {
@@ -66,14 +80,20 @@ static void release_handle_lock(files_struct *fsp, struct handle_state *state, c
 
 	for (size_t index = 0; index < count; index++) {
 		struct lock_struct held = state->locks[index], *other_locks;
+		uint64_t start = held.start, length = get_fcntl_length(&held);
 
 		if (held.start != lock->start || held.size != lock->size) {
 			continue;
 		}
 		ARRAY_DEL_ELEMENT(state->locks, index, count);
 		state->locks = talloc_realloc(fsp, state->locks, struct lock_struct, count - 1);
+		/* smbd would downgrade the overlap of two exclusive locks. One of them is empty, and the overlap is the first byte of held. */
+		if (length != 0 && is_byte_exclusive(state, start)) {
+			start++;
+			length--;
+		}
 		other_locks = copy_clamped_locks(state);
-		release_posix_lock_windows_flavour(fsp, held.start, get_fcntl_length(&held), held.lock_type, &held.context, other_locks, count - 1);
+		release_posix_lock_windows_flavour(fsp, start, length, held.lock_type, &held.context, other_locks, count - 1);
 		TALLOC_FREE(other_locks);
 		return;
 	}

@@ -10,13 +10,32 @@
 
 bool is_parent_missing;
 
+/* close_descriptor keeps errno. */
+static void close_descriptor(int descriptor)
+{
+	int error = errno;
+
+	close(descriptor);
+	errno = error;
+}
+
+static void destroy_handle_state(void *extension)
+{
+	struct handle_state *state = extension;
+
+	if (state->link_descriptor >= 0) {
+		close_descriptor(state->link_descriptor);
+	}
+}
+
 struct handle_state *get_handle_state(vfs_handle_struct *handle, files_struct *fsp)
 {
 	struct handle_state *state = VFS_FETCH_FSP_EXTENSION(handle, fsp);
 
 	if (state == NULL) {
-		state = VFS_ADD_FSP_EXTENSION(handle, fsp, struct handle_state, NULL);
+		state = VFS_ADD_FSP_EXTENSION(handle, fsp, struct handle_state, destroy_handle_state);
 		SMB_ASSERT(state != NULL);
+		state->link_descriptor = -1;
 	}
 	return state;
 }
@@ -49,15 +68,6 @@ static bool check_handle_identity(const files_struct *fsp, const SMB_STRUCT_STAT
 		return false;
 	}
 	return true;
-}
-
-/* close_descriptor keeps errno. */
-static void close_descriptor(int descriptor)
-{
-	int error = errno;
-
-	close(descriptor);
-	errno = error;
 }
 
 /* roamfs_close reports the error of an earlier call that smbd or its client library has discarded. */
@@ -172,6 +182,7 @@ static int roamfs_fstat(vfs_handle_struct *handle, files_struct *fsp, SMB_STRUCT
 		/* During an open, smbd calls this for each symbolic link that it follows. */
 		if (S_ISLNK(attributes->st_ex_mode) && !fsp->fsp_flags.is_fsa && get_handle_state(handle, fsp)->link_inode == 0) {
 			get_handle_state(handle, fsp)->link_inode = attributes->st_ex_ino;
+			get_handle_state(handle, fsp)->link_descriptor = dup(fsp_get_pathref_fd(fsp));
 		}
 		if (fsp->fsp_flags.is_fsa && !fsp->fsp_flags.closing) {
 			update_write_time(fsp, attributes->st_ex_mtime);
@@ -308,6 +319,28 @@ static int roamfs_renameat(vfs_handle_struct *handle, files_struct *source_direc
 	return result;
 }
 
+/* is_link_deleted follows a failed call, and keeps errno. It reports whether the close of fsp has missed its link because that has no name left. */
+static bool is_link_deleted(vfs_handle_struct *handle, files_struct *fsp)
+{
+	struct stat attributes;
+	bool is_deleted;
+
+	if (errno != ENOENT || fsp == NULL || !fsp->fsp_flags.closing || !has_requested_deletion(fsp)) {
+		return false;
+	}
+	is_deleted = fstat(get_handle_state(handle, fsp)->link_descriptor, &attributes) == 0 ? attributes.st_nlink == 0 : errno == ENOENT || errno == ESTALE;
+	errno = ENOENT;
+	return is_deleted;
+}
+
+/* roamfs_lstat lets the removal of a deleted link to a directory reach roamfs_unlinkat. */
+static int roamfs_lstat(vfs_handle_struct *handle, struct smb_filename *name)
+{
+	int result = SMB_VFS_NEXT_LSTAT(handle, name);
+
+	return result != 0 && is_link_deleted(handle, name->fsp) ? 0 : result; /* name keeps the attributes of the directory. */
+}
+
 static int roamfs_unlinkat(vfs_handle_struct *handle, files_struct *directory, const struct smb_filename *name, int flags)
 {
 	int requirement = require_child(directory, get_deleted_inode(handle, name)), result;
@@ -317,7 +350,7 @@ static int roamfs_unlinkat(vfs_handle_struct *handle, files_struct *directory, c
 	}
 	result = SMB_VFS_NEXT_UNLINKAT(handle, directory, name, flags);
 	end_requirement(requirement);
-	return result;
+	return result != 0 && is_link_deleted(handle, name->fsp) ? 0 : result;
 }
 
 /*
@@ -431,6 +464,7 @@ static struct vfs_fn_pointers roamfs_functions = {
 	.closedir_fn = roamfs_closedir,
 	.openat_fn = roamfs_openat,
 	.stat_fn = roamfs_stat,
+	.lstat_fn = roamfs_lstat,
 	.fstat_fn = roamfs_fstat,
 	.chdir_fn = roamfs_chdir,
 	.readlinkat_fn = roamfs_readlinkat,

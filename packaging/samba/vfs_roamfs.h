@@ -26,6 +26,8 @@ struct handle_state {
 	int close_error;
 	/* link_inode is the inode of the symbolic link by whose name the handle was opened, or 0. */
 	unsigned long link_inode;
+	/* link_descriptor is an O_PATH descriptor of that link, or -1. */
+	int link_descriptor;
 	/* is_deletion_attempted is true once the close has tried to remove the handle's name. */
 	bool is_deletion_attempted;
 	/* locks is a talloc array of the handle's byte-range locks, oldest first. */

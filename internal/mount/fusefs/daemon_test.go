@@ -93,6 +93,8 @@ type ReplyDelay struct {
 type Counts struct {
 	Requests       [fusedev.OpcodeCount]int64
 	Syncs, Demands int64
+	// AttributeChanges counts the calls of Backend.SetAttributes.
+	AttributeChanges int64
 }
 
 func runDaemon(mountPoint string) error {
@@ -210,6 +212,7 @@ func (daemon *Daemon) TakeCounts(_ bool, counts *Counts) error {
 		counts.Requests[opcode] = daemon.requestCounts[opcode].Swap(0)
 	}
 	counts.Syncs, counts.Demands = daemon.backend.syncCount.Swap(0), daemon.backend.demandCount.Swap(0)
+	counts.AttributeChanges = daemon.backend.attributeChangeCount.Swap(0)
 	return nil
 }
 

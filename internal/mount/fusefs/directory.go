@@ -105,7 +105,7 @@ func (fs *fileSystem) readDirectory(request request) error {
 			continue
 		}
 		lookup := output.AddDirLookupEntry(entry)
-		if hasRoom = lookup != nil; hasRoom && fillsInodes && output.Offset > dotEntryCount && entry.Name != packedRefsName {
+		if hasRoom = lookup != nil; hasRoom && fillsInodes && output.Offset > dotEntryCount && !isGuardedName(entry.Name) {
 			fs.fillListedInode(request, lookup, &grant, entry, listing.Expiry)
 		}
 	}

@@ -170,6 +170,11 @@ func (fs *fileSystem) recordRefusal(request request) {
 	}
 }
 
+// isGuardedName reports whether name must get no timeout, because a check for Git or SQLite needs each LOOKUP of it.
+func isGuardedName(name string) bool {
+	return name == packedRefsName || superJournalPattern.MatchString(name)
+}
+
 // finishGrant makes the timeouts of the reply safe against a delay in writing it.
 func (request request) finishGrant(grant *kernelcache.Grant) {
 	if grant.NeedsFinish() {

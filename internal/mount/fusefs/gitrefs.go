@@ -18,7 +18,6 @@ import (
 // calls stat(2) on packed-refs, opens that file if it has changed, and exits if the open fails. So after a refusal in such a
 // listing, the process finds a changed file that it cannot open (journal/bug-750-git-takes-refusal-for-absence.md).
 
-// packedRefsName gets no timeout, so that each use of it reaches the mount.
 const packedRefsName = "packed-refs"
 
 var refsPathPattern = regexp.MustCompile(`(^|/)refs(/|$)`)

@@ -7,10 +7,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -66,44 +64,54 @@ func newJournalChecks() *journalChecks {
 	return checks
 }
 
+// lockSource is the part of a lock request that stays valid after Detach.
+type lockSource struct {
+	file, nodeID uint64
+	thread       uint32
+	handle       Handle
+}
+
+func (request request) getLockSource(handle Handle) lockSource {
+	return lockSource{request.id, request.NodeId, request.Pid, handle}
+}
+
 // recordLockResult takes each request to set or release a lock, with its result.
-func (fs *fileSystem) recordLockResult(request request, lock *pb.Lock, err error) {
-	input, _ := fusedev.ParseInput[fuse.LkIn](request.Request)
+func (fs *fileSystem) recordLockResult(source lockSource, lock *pb.Lock, err error) {
 	hasSharedRange := lock.Start == sqliteSharedStart && lock.End == sqliteSharedEnd
 	switch {
-	case fragment.IsSealed(request.id), lock.IsFlock || lock.Start > sqliteSharedStart || lock.End < sqliteSharedEnd:
+	case fragment.IsSealed(source.file), lock.IsFlock || lock.Start > sqliteSharedStart || lock.End < sqliteSharedEnd:
 	case lock.Type == pb.LockType_LOCK_TYPE_UNLOCK && hasSharedRange:
-		fs.journals.recordRangeUnlock(request.id, lock.Owner)
+		fs.journals.recordRangeUnlock(source.file, lock.Owner)
 	case lock.Type == pb.LockType_LOCK_TYPE_UNLOCK:
-		fs.journals.removeLock(request.id, lock.Owner)
+		fs.journals.removeLock(source.file, lock.Owner)
 	case err == nil && lock.Type == pb.LockType_LOCK_TYPE_SHARED && hasSharedRange:
-		if fs.journals.addLock(request, lock, fs.getHandle(input.Fh)) {
-			fs.cache.ExpireAttributes(request.NodeId)
+		if fs.journals.addLock(source, lock) {
+			fs.cache.ExpireAttributes(source.nodeID)
 		}
 	case err == nil && lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE:
-		if hasSharedRange && !fs.journals.hasLock(request.id, lock.Owner) && fs.journals.addLock(request, lock, fs.getHandle(input.Fh)) {
-			fs.cache.ExpireAttributes(request.NodeId) // The VFS unix-excl takes no shared lock first.
+		if hasSharedRange && !fs.journals.hasLock(source.file, lock.Owner) && fs.journals.addLock(source, lock) {
+			fs.cache.ExpireAttributes(source.nodeID) // The VFS unix-excl takes no shared lock first.
 		}
-		fs.journals.recordUpgrade(request, lock.Owner)
+		fs.journals.recordUpgrade(source, lock.Owner)
 	}
 }
 
 // addLock reports whether the lock is unverified. No check of the journal follows the downgrade of an exclusive lock. But a recovery
 // repeats its stat under that lock, and after a refusal it downgrades without a rollback.
-func (checks *journalChecks) addLock(request request, lock *pb.Lock, handle Handle) bool {
+func (checks *journalChecks) addLock(source lockSource, lock *pb.Lock) bool {
 	checks.mutex.Lock()
 	defer checks.mutex.Unlock()
-	if checks.locks[request.id] == nil {
-		checks.locks[request.id] = map[uint64]*sharedLock{}
-	} else if held := checks.locks[request.id][lock.Owner]; held != nil && !held.isUnlocked {
-		if refusal, _ := checks.refusals.Peek(request.Pid); held.upgradeNumber == 0 || refusal < held.upgradeNumber {
+	if checks.locks[source.file] == nil {
+		checks.locks[source.file] = map[uint64]*sharedLock{}
+	} else if held := checks.locks[source.file][lock.Owner]; held != nil && !held.isUnlocked {
+		if refusal, _ := checks.refusals.Peek(source.thread); held.upgradeNumber == 0 || refusal < held.upgradeNumber {
 			return false
 		}
 		held.isVerified.Store(false)
 		return true
 	}
-	checks.locks[request.id][lock.Owner] = &sharedLock{
-		handle: handle, owner: lock.Owner, thread: request.Pid, process: lock.Pid, eventNumber: checks.eventCount.Add(1),
+	checks.locks[source.file][lock.Owner] = &sharedLock{
+		handle: source.handle, owner: lock.Owner, thread: source.thread, process: lock.Pid, eventNumber: checks.eventCount.Add(1),
 	}
 	return true
 }

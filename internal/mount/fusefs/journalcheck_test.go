@@ -45,6 +45,9 @@ func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
 	lock := func() { setLock(database, unix.F_RDLCK, sqliteSharedStart) }
 	unlock := func() { setLock(database, unix.F_UNLCK, sqliteSharedStart) }
 	upgrade := func() { setLock(database, unix.F_WRLCK, sqliteSharedStart) }
+	waitForLock := func() {
+		checkError(t, unix.FcntlFlock(database.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_RDLCK, Start: sqliteSharedStart, Len: 510}))
+	}
 	write := func() { _, _ = database.WriteAt([]byte("h"), 0) }
 	refuse := func() { _, _ = os.Stat(mount.getPath(refusedName)) }
 	read := func() { _, _ = database.ReadAt(make([]byte, 1), 0) }
@@ -66,6 +69,7 @@ func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
 		expected error
 	}{
 		"refused journal":             {[]func(){stat, lock, refuse}, syscall.EHOSTUNREACH},
+		"blocking lock":               {[]func(){stat, waitForLock, refuse}, syscall.EHOSTUNREACH},
 		"stat of another process":     {[]func(){lock, inOtherProcess, refuse, inOtherProcess}, syscall.EHOSTUNREACH},
 		"lock of another thread":      {[]func(){inOtherThread(lock), refuse}, syscall.EHOSTUNREACH},
 		"refusal in a recovery":       {[]func(){lock, stat, upgrade, stat, refuse, lock}, syscall.EHOSTUNREACH},

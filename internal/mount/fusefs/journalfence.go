@@ -2,15 +2,18 @@ package fusefs
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // SQLite's lock on a database also protects its journals, which are other files. A process that has lost the lock would write its
@@ -35,6 +38,25 @@ func (fs *fileSystem) requireDatabaseLocks(ctx context.Context, names []kernelca
 		}
 		return nil
 	})
+}
+
+// fenceSuperJournal takes a LOOKUP. A rollback that finds a super-journal relies on its presence for the other databases, but does not write it.
+// So this raises its version, which stops a removal that the former holder of the locks has sent already.
+func (fs *fileSystem) fenceSuperJournal(request request) error {
+	const unlinkCallNumber = 87 // This is unlink(2) of x86-64. On arm64 it is a call without a path.
+	_, name, _ := parseName[fuse.InHeader](request)
+	if !superJournalPattern.MatchString(name.Name) || !fs.journals.hasUpgradeBefore(request.Pid, math.MaxUint64) ||
+		hasCallNumber(request.readSystemCall(), unlinkCallNumber, unix.SYS_UNLINKAT) {
+		return nil
+	}
+	entry, err := fs.backend.Lookup(uninterruptible, name.Directory, name.Name)
+	if err == nil && entry.Attributes.ID != 0 {
+		_, err = fs.backend.SetAttributes(uninterruptible, request.getCaller(), entry.Attributes.ID, &pb.SetAttributes{})
+	}
+	if volume.GetErrno(err) != syscall.EHOSTUNREACH { // SQLite takes an error for absence, and only a refusal has a check against that.
+		return nil
+	}
+	return err
 }
 
 // holdsLock is isCaller for a request that names no lock owner. Thread 0 has the locks of all that it stands for.

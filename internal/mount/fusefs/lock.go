@@ -37,7 +37,7 @@ func (fs *fileSystem) setLock(request request) error {
 		return err
 	}
 	err = handle.SetLock(uninterruptible, lock, false)
-	fs.recordLockResult(request, lock, err)
+	fs.recordLockResult(request.getLockSource(handle), lock, err)
 	return err
 }
 
@@ -46,10 +46,12 @@ func (fs *fileSystem) waitForLock(request request) error {
 	if err != nil {
 		return err
 	}
-	if lock.Type == pb.LockType_LOCK_TYPE_UNLOCK {
-		fs.recordLockResult(request, lock, nil)
-	}
-	request.Detach(func(ctx context.Context) syscall.Errno { return volume.GetErrno(handle.SetLock(ctx, lock, true)) })
+	source := request.getLockSource(handle)
+	request.Detach(func(ctx context.Context) syscall.Errno {
+		err := handle.SetLock(ctx, lock, true)
+		fs.recordLockResult(source, lock, err)
+		return volume.GetErrno(err)
+	})
 	return nil
 }
 
@@ -74,6 +76,8 @@ func (fs *fileSystem) findConflictingLock(request request) error {
 func (fs *fileSystem) checkLockOwner(request request) error {
 	fs.internalNames.barrier.recordHandleUse(request)
 	switch request.Opcode {
+	case fusedev.OpLookup:
+		return fs.fenceSuperJournal(request)
 	case fusedev.OpGetattr:
 		return fs.journals.checkGetattr(request)
 	case fusedev.OpFlush:
@@ -86,7 +90,7 @@ func (fs *fileSystem) checkLockOwner(request request) error {
 	case fusedev.OpUnlink:
 		return fs.checkJournalRemoval(request)
 	case fusedev.OpWrite:
-		fs.journals.clearRefusal(request)
+		fs.journals.clearRefusal(request.Pid)
 		if input, _ := fusedev.ParseInput[fuse.WriteIn](request.Request); input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 			return fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner)
 		}

@@ -29,7 +29,7 @@ func (fs *fileSystem) lookUpName(request request) error {
 	var entry volume.Entry
 	var mayCache bool
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
-		mayCache = fs.mayCacheNames(request) && name.Name != packedRefsName
+		mayCache = fs.mayCacheNames(request) && !isGuardedName(name.Name)
 		if entry, err = fs.backend.LookUpForWalk(request.getReadContext(), name.Directory, name.Name); err != nil || entry.Attributes.ID == 0 {
 			return entry.Attributes, err
 		}

@@ -30,6 +30,7 @@ type memoryBackend struct {
 	invalidator            volume.Invalidator
 	leaseExtension         time.Duration
 	syncCount, demandCount atomic.Int64
+	attributeChangeCount   atomic.Int64
 	// turn orders remote changes and AcquireReadLease.
 	turn                 sync.Mutex
 	overtakingAppend     atomic.Pointer[[]byte]
@@ -200,6 +201,7 @@ func (backend *memoryBackend) Open(_ context.Context, _ *pb.Credentials, id uint
 type memoryHandle struct{ *memoryFile }
 
 func (backend *memoryBackend) SetAttributes(ctx context.Context, _ *pb.Credentials, id uint64, change *pb.SetAttributes) (volume.Attributes, error) {
+	backend.attributeChangeCount.Add(1)
 	if change.Size != nil {
 		time.Sleep(time.Duration(backend.truncationDelay.Load()))
 		backend.truncateFile(id, int(*change.Size))

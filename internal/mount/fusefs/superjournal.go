@@ -19,33 +19,35 @@ const sqliteJournalMagic = "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"
 var superJournalPattern = regexp.MustCompile(`-mj[0-9A-F]{6}9[0-9A-F]{2}$`)
 
 // clearRefusal takes a write or an exclusive lock. SQLite has one before each commit or recovery, and none between a stat and its consequence.
-func (checks *journalChecks) clearRefusal(request request) {
-	if request.Pid != 0 && checks.refusals.Contains(request.Pid) {
-		checks.refusals.Remove(request.Pid)
+func (checks *journalChecks) clearRefusal(thread uint32) {
+	if thread != 0 && checks.refusals.Contains(thread) {
+		checks.refusals.Remove(thread)
 	}
 }
 
 // recordUpgrade takes the grant of an exclusive lock, without which SQLite plays no journal back.
-func (checks *journalChecks) recordUpgrade(request request, owner uint64) {
+func (checks *journalChecks) recordUpgrade(source lockSource, owner uint64) {
 	checks.mutex.Lock()
 	defer checks.mutex.Unlock()
-	if lock := checks.locks[request.id][owner]; lock != nil {
+	if lock := checks.locks[source.file][owner]; lock != nil {
 		lock.upgradeNumber = checks.eventCount.Add(1)
-		checks.clearRefusal(request)
+		checks.clearRefusal(source.thread)
 	}
 }
 
 // isRefusedUnderLock reports whether the thread has had a refusal since its process upgraded a lock that it still holds on any database.
 func (checks *journalChecks) isRefusedUnderLock(thread uint32) bool {
 	refusal, isRefused := checks.refusals.Peek(thread)
-	if !isRefused {
-		return false
-	}
+	return isRefused && checks.hasUpgradeBefore(thread, refusal)
+}
+
+// hasUpgradeBefore reports whether the process of thread holds a lock that it has upgraded before the event eventNumber.
+func (checks *journalChecks) hasUpgradeBefore(thread uint32, eventNumber uint64) bool {
 	checks.mutex.RLock()
 	defer checks.mutex.RUnlock()
 	for _, locks := range checks.locks {
 		for _, lock := range locks {
-			if lock.upgradeNumber != 0 && refusal > lock.upgradeNumber && lock.isHeldBy(thread) {
+			if lock.upgradeNumber != 0 && eventNumber > lock.upgradeNumber && lock.isHeldBy(thread) {
 				return true
 			}
 		}
