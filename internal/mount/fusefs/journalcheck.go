@@ -9,6 +9,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -44,6 +45,8 @@ type sharedLock struct {
 	eventNumber     uint64
 	// isVerified states that a thread has used the database without a refusal. No writer can leave a journal until the unlock.
 	isVerified atomic.Bool
+	// isJournalKnown states that a LOOKUP of the journal has succeeded under the lock.
+	isJournalKnown atomic.Bool
 	// upgradeNumber is the event of the latest upgrade to an exclusive lock, or 0. It requires journalChecks.mutex.
 	upgradeNumber uint64
 	// isUnlocked states that the record only protects the journals. It requires journalChecks.mutex.
@@ -56,6 +59,23 @@ func (lock *sharedLock) isHeldBy(thread uint32) bool {
 	}
 	process, _ := GetProcess(thread)
 	return process != 0 && process == lock.process
+}
+
+// recordUse takes a use of the database by a thread without a refusal. Only the locking thread must have checked the journal
+// by then: another may be opening a connection.
+func (lock *sharedLock) recordUse(thread uint32) {
+	if thread == lock.thread || lock.isJournalKnown.Load() {
+		lock.isVerified.Store(true)
+	}
+}
+
+// recordJournalLookup takes each LOOKUP that has succeeded.
+func (fs *fileSystem) recordJournalLookup(name kernelcache.Name) {
+	if isJournalName(name.Name) {
+		for _, lock := range fs.listProtectingLocks(name) {
+			lock.isJournalKnown.Store(true)
+		}
+	}
 }
 
 func newJournalChecks() *journalChecks {
@@ -107,6 +127,7 @@ func (checks *journalChecks) addLock(source lockSource, lock *pb.Lock) bool {
 		if refusal, _ := checks.refusals.Peek(source.thread); held.upgradeNumber == 0 || refusal < held.upgradeNumber {
 			return false
 		}
+		held.isJournalKnown.Store(false)
 		held.isVerified.Store(false)
 		return true
 	}
@@ -187,7 +208,7 @@ func (checks *journalChecks) checkRead(request request, owner uint64) error {
 		if checks.isRefusedSince(request.Pid, lock) {
 			return errJournalUnknown
 		}
-		lock.isVerified.Store(true)
+		lock.recordUse(request.Pid)
 	}
 	return nil
 }
@@ -202,7 +223,7 @@ func (checks *journalChecks) checkGetattr(request request) error {
 			return errJournalUnknown
 		}
 		if request.Pid != 0 {
-			lock.isVerified.Store(true)
+			lock.recordUse(request.Pid)
 		}
 	}
 	return nil

@@ -52,6 +52,10 @@ func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
 	refuse := func() { _, _ = os.Stat(mount.getPath(refusedName)) }
 	read := func() { _, _ = database.ReadAt(make([]byte, 1), 0) }
 	stat := func() { _, _ = database.Stat() }
+	checkJournal := func() { // The change of the directory ends the timeout of an earlier lookup.
+		mount.callDaemon("RemoveName", "database-journal")
+		mount.getSize("database-journal")
+	}
 	closeDuplicate := func() {
 		duplicate, err := unix.Dup(int(database.Fd()))
 		checkError(t, errors.Join(err, unix.Close(duplicate)))
@@ -71,6 +75,8 @@ func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
 		"refused journal":             {[]func(){stat, lock, refuse}, syscall.EHOSTUNREACH},
 		"blocking lock":               {[]func(){stat, waitForLock, refuse}, syscall.EHOSTUNREACH},
 		"stat of another process":     {[]func(){lock, inOtherProcess, refuse, inOtherProcess}, syscall.EHOSTUNREACH},
+		"open of another thread":      {[]func(){lock, inOtherThread(stat), inOtherThread(read), refuse}, syscall.EHOSTUNREACH},
+		"check of another thread":     {[]func(){lock, refuse, inOtherThread(checkJournal), inOtherThread(read)}, nil},
 		"lock of another thread":      {[]func(){inOtherThread(lock), refuse}, syscall.EHOSTUNREACH},
 		"refusal in a recovery":       {[]func(){lock, stat, upgrade, stat, refuse, lock}, syscall.EHOSTUNREACH},
 		"refusal before a commit":     {[]func(){lock, stat, upgrade, refuse, write, lock}, nil},
