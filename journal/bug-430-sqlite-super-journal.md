@@ -17,6 +17,9 @@ A waiting LOOKUP would block its directory, so it gets a [placeholder](bug-404-r
 
 **What remains.** The wait itself. The mount cannot recognise the call of an untraceable caller, and a mount that stops fails it. If the kernel's one repetition is refused too, that LOOKUP waits, and blocks its directory.
 
+**A failed attempt.** For thread 0, a refused LOOKUP of a super-journal's name waited too. `--untraceable` still lost the row. Its whole directory is unreachable, and the request for an ancestor does not show the rest of the path.
+Letting each refusal of thread 0 wait would block all of its programs in a cut.
+
 **Cost.** One map lookup per write, removal and truncation, and reads of `/proc` for each refused path. Not measured. Where all callers are thread 0, any process's refusal fails the commit of such a transaction, until each database that was being written then is unlocked.
 
 **Tests.** `TestSQLiteKeepsJournalsAfterRefusal`. `known/sqlite_commits_half_of_attached_transaction` failed before and passes now, also with `--truncate` and `--reverse`. So do `--local` and `--local --reverse`, which lost the row before the second fix (Linux 7.3.0-fc-v892). `--timed` and `--untraceable` are expected failures.
