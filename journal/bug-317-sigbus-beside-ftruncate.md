@@ -15,3 +15,21 @@ if a READ is waiting. No page is dirty during a truncation any more (bug 303), s
 **Cost.** A truncation of a file that is open for reading and writing takes the inode's lock once more if another one preceded it by under 2 s. A recall just after a truncation takes it once too.
 
 **Tests.** `TestRecallAtTheEndOfATruncationFailsNoPageFault`, and `ftruncate_gives_mapping_sigbus.py`.
+
+## A first page fault between two truncations
+
+**Found by** a run of all scripts on a loaded machine: one `SIGBUS` on one mount, and a call of 4.6 s (Linux 7.3.0-fc-v892). More CPU load and more truncations did not repeat it.
+One of 7 runs did when a `SCHED_FIFO` process kept taking the core of one truncating process.
+
+**Cause**, from a trace. The first guess, the fix of 345, was wrong. Four waits formed a cycle:
+
+1. A truncation waited for the file's first READ, which arrived after its reply and lacked the write lease.
+2. A recall waited for that truncation. After 250 ms it lets the READ go without that lease.
+3. The probe of a second truncation gave up on the inode's lock just before that, and held the READ.
+4. That probe's drop of the pages waited for the recall.
+
+After 2 s the recall set the marker, and after 2 s more the READ failed.
+
+**Fix.** A probe holds no READ for which a recall has waited 250 ms. The recall drops that page afterwards. There is no known cost.
+
+**Tests.** `TestProbeDoesNotHoldAReadThatARecallWaitsFor`. `second_truncation_holds_page_fault.py` forces the order, with another mount's `chmod` as the recall: 3 of 3 runs failed before, and 0 of 5 after.

@@ -17,3 +17,14 @@ The acquisition alone made it worse, with 36 to 39 failures in about 1,900 reads
 **Cost.** On such a file, `SEEK_END` after another mount's change, and `stat` after its `chmod`, take a turn among the writers.
 
 **Tests.** `TestStatWithANewModeLowersTheSizeOfAFileWithStoresUnderTheWriteLease`, and `mapping_gets_sigbus_beside_appends.py`.
+
+## Beside the mount's own truncations
+
+Traces of `truncation_beside_write_gives_sigbus.py` on four busy cores showed two causes (Linux 7.3.0-fc-v892). In both, a lookup had stored a size and waited for a READ with more bytes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The next truncation extended the file before the READ was repeated. After a reduction, the same order stalled the truncation for 2 s. | A truncation first waits up to 500 ms for the earlier lookups, as a write does. | `TestTruncationWaitsForALookupOfTheOldSize` |
+| The READ's result was older than the lookup, and already outdated. | It is repeated instead of failing. | `TestReadThatIsOlderThanALookupIsRepeated` |
+
+A READ failed in 2 of 6 runs before, and in 0 of 9 after. It still fails if the mount is delayed beyond that wait, or if the lease ends during it, so the script remains an expected failure.

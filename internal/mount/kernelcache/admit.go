@@ -155,9 +155,14 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 	}
 	if !hasUsers || isCovered {
 		// Raising could undo a truncation, whose size is no older than this request.
+		var isOvertaken bool
 		cache.raiseSize(attributes, use, func(size *sizeState) bool {
-			return hasUsers && use == SizeFromKernel && size.isTruncatedSince(receivedAt)
+			isOvertaken = hasUsers && use == SizeFromReply && size.mayUndoTruncation(attributes.Size, grant.invalidationCount)
+			return isOvertaken || hasUsers && use == SizeFromKernel && size.isTruncatedSince(receivedAt)
 		})
+		if isOvertaken {
+			return errChangeDelayed
+		}
 	}
 	if mayLower && cache.MayHaveStores(file) { // If the lookups fail, this reply must not lower the size instead: it could zero a later page.
 		receivedAt = 0

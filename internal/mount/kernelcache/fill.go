@@ -119,6 +119,11 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 	if err == nil && isShort {
 		cache.waitWhile(file, fillOrderTimeout, func(pages *pageState) bool { return pages.wakeFills(current.end) })
 	}
+	cache.updateNode(file, func(*node) {
+		if err == nil && current.isOutdated { // The size of a later lookup need not damage the next result.
+			err = errNotCovered
+		}
+	})
 	cache.waitForTruncatingLookups(file, filled)
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages

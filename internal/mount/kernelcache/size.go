@@ -35,6 +35,8 @@ type sizeState struct {
 	lowerBound uint64
 	// announced is the size that the kernel was last sent.
 	announced uint64
+	// pendingRaises has the size of each notification that raiseSize is sending.
+	pendingRaises []uint64
 	// loweringCount counts the decreases of announced. The latest was at decreasedAt.
 	loweringCount uint64
 	decreasedAt   instant
@@ -160,6 +162,11 @@ func (size *sizeState) isUncertain() bool {
 // isTruncatedSince reports whether a truncation is in progress or has ended after start.
 func (size *sizeState) isTruncatedSince(start instant) bool {
 	return size.truncationCount > 0 || size.truncatedAt > max(start, 0)
+}
+
+// mayUndoTruncation reports whether value, whose read began at invalidationCount, may be older and larger than a size that the kernel is applying.
+func (size *sizeState) mayUndoTruncation(value, invalidationCount uint64) bool {
+	return (size.isResized || size.isResizePending) && size.ownChangeCount > invalidationCount && value > size.truncatedSize
 }
 
 func (size *sizeState) addReader(thread uint32) {
@@ -304,12 +311,19 @@ func (cache *Cache) raiseSize(attributes *volume.Attributes, use SizeUse, isSupe
 		if mustRaise = node.mustRaiseSize(attributes, use) && !isSuperseded(&node.pages.size); mustRaise {
 			node.pages.size.setAnnounced(max(node.pages.size.announced, size))
 			node.pages.size.addReadableSize(size)
+			node.pages.size.pendingRaises = append(node.pages.size.pendingRaises, size)
 			loweringCount = node.pages.size.loweringCount
 		}
 	})
-	if mustRaise {
-		cache.sendLargerSize(file, size, loweringCount)
+	if !mustRaise {
+		return
 	}
+	cache.sendLargerSize(file, size, loweringCount)
+	cache.updateNode(file, func(node *node) {
+		if index := slices.Index(node.pages.size.pendingRaises, size); index >= 0 { // A FORGET may have replaced the node.
+			node.pages.size.pendingRaises = slices.Delete(node.pages.size.pendingRaises, index, index+1)
+		}
+	})
 }
 
 // sendLargerSize raises the kernel's size to one that was announced at loweringCount.

@@ -66,7 +66,7 @@ func (cache *Cache) checkWriteLease(file uint64, current *fill) bool {
 	var isNeeded bool
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
-		isNeeded = pages.storerCount > 0 && !current.isWriteLeaseDenied && (!pages.isFinishingLookups || !pages.isResizeBlocked)
+		isNeeded = pages.storerCount > 0 && !current.isWriteLeaseDenied && !pages.isRecallBlocked()
 		current.lacksWriteLease = current.lacksWriteLease && isNeeded
 	})
 	if !isNeeded {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"syscall"
 	"time"
 
@@ -118,8 +119,13 @@ func (cache *Cache) CheckCapabilityProbe(file, size uint64) (isProbed, isKernelS
 
 // areFillsHeld reports whether a READ must wait for a truncation. It must not if a lookup or a recall waits for the READ.
 func (pages *pageState) areFillsHeld() bool {
-	isHeld := pages.isTruncationExpected() && len(pages.size.lookups) == 0 || pages.isWriteBackSuspended && pages.storerCount > 0
+	isHeld := pages.isTruncationExpected() && len(pages.size.lookups) == 0 && !pages.isRecallBlocked() || pages.isWriteBackSuspended && pages.storerCount > 0
 	return isHeld && !pages.size.isDraining
+}
+
+// isRecallBlocked reports whether a recall is waiting for a truncation that needs a READ.
+func (pages *pageState) isRecallBlocked() bool {
+	return pages.isFinishingLookups && pages.isResizeBlocked
 }
 
 // isTruncationExpected includes the time for which a probed truncation waits for the inode's lock behind an FSYNC or a WRITE, which need no READ.
@@ -186,6 +192,7 @@ func (cache *Cache) BeginTruncation(file, size uint64) {
 func (cache *Cache) RequireCleanPages(file uint64) error {
 	var isSuspended, mayBeDirty bool
 	var dropped chan struct{}
+	cache.waitForEarlierLookups(file)
 	for start := getNow(); ; time.Sleep(retryInterval) {
 		timeout := cleanDropTimeout
 		cache.updateNode(file, func(node *node) {
@@ -216,6 +223,16 @@ func (cache *Cache) RequireCleanPages(file uint64) error {
 	}
 }
 
+// waitForEarlierLookups lets a READ end the lookups of the old size before a truncation takes effect. They would zero an extension,
+// and after a reduction that READ waits for the reply.
+func (cache *Cache) waitForEarlierLookups(file uint64) {
+	var earlier []*sizeLookup
+	cache.updateNode(file, func(node *node) { earlier = slices.Clone(node.pages.size.lookups) })
+	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
+		return pages.expiry != 0 && slices.ContainsFunc(pages.size.lookups, func(lookup *sizeLookup) bool { return slices.Contains(earlier, lookup) })
+	})
+}
+
 // FinishTruncation must be followed by the reply without a wait for the pages of file.
 func (cache *Cache) FinishTruncation(file uint64) {
 	cache.updateNode(file, func(node *node) {
@@ -240,6 +257,10 @@ func (cache *Cache) MarkAfterTruncation(file uint64, call *LockedCall, size uint
 	cache.updateNode(file, func(node *node) {
 		imposed = node.pages.size.newImposedSize(call, size)
 		node.pages.size.ownChangeCount, node.pages.size.ownEnd, node.pages.size.isResized = cache.invalidationCount.Add(1), 0, true
+	})
+	// A larger size that follows the reply has the effect of such a marker. A notification that waits for a READ has stored its size.
+	cache.waitWhile(file, ReplyMargin, func(pages *pageState) bool {
+		return slices.ContainsFunc(pages.size.pendingRaises, func(raisedSize uint64) bool { return raisedSize > size })
 	})
 	return cache.markIfContended(file, imposed)
 }

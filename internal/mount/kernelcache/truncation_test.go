@@ -1,9 +1,11 @@
 package kernelcache
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
@@ -56,5 +58,81 @@ func TestExtensionOfAContendedFileLeavesTheMarker(t *testing.T) {
 	})
 	if file.cache.BeginExtension(file.id, new(LockedCall)).FinishExtension(200); file.raisedSize.Load() != SizeMarker {
 		t.Errorf("the kernel's size was raised to %d, expected the marker", file.raisedSize.Load())
+	}
+}
+
+// The probe of the next truncation waits for the recall, the recall for the previous truncation, and that one for the READ.
+func TestProbeDoesNotHoldAReadThatARecallWaitsFor(t *testing.T) {
+	for _, isRecallBlocked := range []bool{false, true} {
+		pages := pageState{storerCount: 1, fillsHeldUntil: math.MaxInt64, isFinishingLookups: true, isResizeBlocked: isRecallBlocked}
+		if isHeld := pages.areFillsHeld(); isHeld == isRecallBlocked {
+			t.Errorf("with isResizeBlocked %t, areFillsHeld returned %t", isRecallBlocked, isHeld)
+		}
+	}
+}
+
+func TestTruncationWaitsForALookupOfTheOldSize(t *testing.T) {
+	file := openLeasedFile(100)
+	file.cache.updateNode(file.id, func(node *node) { node.pages.size.lookups = []*sizeLookup{{size: 100}} })
+	start := time.Now()
+	file.cache.BeginTruncation(file.id, 200)
+	if err := file.cache.RequireCleanPages(file.id); err != nil || time.Since(start) < fillTimeout {
+		t.Errorf("RequireCleanPages returned %v after %v, expected nil after %v", err, time.Since(start), fillTimeout)
+	}
+}
+
+// notifiedFile is a leasedFile that calls onRaise during each notification of a size.
+type notifiedFile struct {
+	*leasedFile
+	onRaise func()
+}
+
+func (file notifiedFile) RaiseSize(uint64, uint64) error {
+	file.onRaise()
+	return nil
+}
+
+func TestTruncationWaitsForANotificationOfTheOldSize(t *testing.T) {
+	file := openLeasedFile(100)
+	var elapsed time.Duration
+	file.cache.kernel = notifiedFile{file, func() {
+		start := time.Now()
+		file.cache.MarkAfterTruncation(file.id, new(LockedCall), 10)
+		elapsed = time.Since(start)
+	}}
+	file.cache.BeginTruncation(file.id, 10)
+	if file.cache.raiseSize(new(file.buildAttributes()), SizeFromReply, func(*sizeState) bool { return false }); elapsed < ReplyMargin {
+		t.Errorf("the truncation may be answered after %v, expected %v", elapsed, ReplyMargin)
+	}
+}
+
+func TestStatThatATruncationHasOvertakenIsRepeated(t *testing.T) {
+	file := &stalledFile{leasedFile: openLeasedFile(100)}
+	file.cache.kernel = file
+	_, err := file.cache.FetchAttributes(t.Context(), func() (volume.Attributes, error) {
+		attributes := file.buildAttributes()
+		if file.size.Swap(10) != 10 {
+			file.cache.BeginTruncation(file.id, 10)
+			file.cache.MarkAfterTruncation(file.id, new(LockedCall), 10)
+			file.cache.FinishTruncation(file.id)
+		}
+		return attributes, nil
+	}, SizeFromReply, Requester{})
+	if kernelSize := file.kernelSize.Load(); err != nil || kernelSize > 10 {
+		t.Errorf("the kernel's size was raised to %d with error %v, expected at most 10 and nil", kernelSize, err)
+	}
+}
+
+func TestReadThatIsOlderThanALookupIsRepeated(t *testing.T) {
+	file := openLeasedFile(100)
+	file.cache.backend = &stalledFile{leasedFile: file}
+	length := file.fillFirstPage(t, func() {
+		if file.size.Swap(10) != 10 {
+			file.cache.DropPages(file.id)
+			file.cache.updateNode(file.id, func(node *node) { node.pages.size.lookups = []*sizeLookup{{size: 10}} })
+		}
+	})
+	if length != 10 {
+		t.Errorf("the page has %d bytes, expected 10", length)
 	}
 }
