@@ -79,19 +79,33 @@ func (thread Thread) StatDescriptor(descriptor uint32) (status unix.Statx_t, err
 	return status, err
 }
 
-// IterateDescriptors yields each descriptor of thread with its path.
-func (thread Thread) IterateDescriptors(yield func(descriptor uint32, path string) bool) {
+func (thread Thread) listDescriptors() ([]uint32, error) {
 	directory, err := thread.OpenFile("fd")
 	if err != nil {
-		return
+		return nil, err
 	}
 	defer directory.Close()
-	names, _ := directory.Readdirnames(0) // It fails only if thread has ended.
-	for _, descriptor := range parseNumbers(strings.Join(names, " ")) {
-		if target, err := os.Readlink(fmt.Sprint(directory.Name(), "/", descriptor)); err == nil && !yield(descriptor, target) {
+	names, err := directory.Readdirnames(0)
+	return parseNumbers(strings.Join(names, " ")), err
+}
+
+// IterateDescriptors yields each descriptor of thread with its path.
+func (thread Thread) IterateDescriptors(yield func(descriptor uint32, path string) bool) {
+	descriptors, _ := thread.listDescriptors() // It fails only if thread has ended or is untraceable.
+	for _, descriptor := range descriptors {
+		if target, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", thread, descriptor)); err == nil && !yield(descriptor, target) {
 			return
 		}
 	}
+}
+
+// LacksDescriptor reports whether thread is known to have no descriptor with the inode number inode, on any device.
+func (thread Thread) LacksDescriptor(inode uint64) bool {
+	descriptors, err := thread.listDescriptors()
+	return err == nil && !slices.ContainsFunc(descriptors, func(descriptor uint32) bool {
+		status, err := thread.StatDescriptor(descriptor)
+		return err != nil || status.Ino == inode
+	})
 }
 
 // ReadDescriptor returns the open(2) flags of a descriptor of thread, and its position, which a read in progress has not advanced yet.

@@ -158,6 +158,9 @@ func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials,
 		for change.Size == nil && errors.Is(err, errLockLost) { // A lock protects only the file's bytes.
 			reply, err = volume.mutateUnbuffered(ctx, id, mutation)
 		}
+		if errors.Is(err, errLockLost) && mayRepeatTruncation(ctx) {
+			reply, err = volume.mutateUnbuffered(ctx, id, mutation)
+		}
 	} else {
 		reply, err = volume.mutateCreated(ctx, id, mutation)
 	}

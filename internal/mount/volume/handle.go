@@ -141,6 +141,23 @@ func getTruncationFailure(ctx context.Context) error {
 	return nil
 }
 
+type descriptorCheckKey struct{}
+
+// WithDescriptorCheck returns a context for a truncation by path. lacksDescriptor reports whether the caller is known to
+// have no descriptor of the file, and so no lock on it. It runs only after the loss of a lock.
+func WithDescriptorCheck(ctx context.Context, lacksDescriptor func() bool) context.Context {
+	return context.WithValue(ctx, descriptorCheckKey{}, lacksDescriptor)
+}
+
+// mayRepeatTruncation reports whether a truncation that has failed with errLockLost may be repeated.
+// One through a handle then fails again if that handle had the lock.
+func mayRepeatTruncation(ctx context.Context) bool {
+	if lacksDescriptor, exists := ctx.Value(descriptorCheckKey{}).(func() bool); exists {
+		return lacksDescriptor()
+	}
+	return ctx.Value(truncatingHandleKey{}) != nil
+}
+
 // Extend makes the file at least size bytes long, atomically. It reserves no space.
 func (handle *Handle) Extend(ctx context.Context, size uint64) error {
 	if err := checkFileRange(0, size); err != nil {
