@@ -67,7 +67,7 @@ func (volume *Volume) runPrefetch(ctx context.Context, subtree Subtree, runWalk 
 	if err := run.verifyMetadata(ctx); err != nil {
 		return err
 	}
-	return run.convertWarmError(ctx, subtree.Root, run.extents.Verify(ctx))
+	return run.extents.Verify(ctx, run.checkWarmResult)
 }
 
 func (run *treePrefetch) warmGrants(ctx context.Context, grants []*pb.Grant) error {
@@ -119,9 +119,12 @@ func (run *treePrefetch) warmExtents(ctx context.Context, inode *pb.Inode) error
 	return nil
 }
 
-// warmSlice ignores an extent that a change of file has freed. A missing extent that file still has is lost.
 func (run *treePrefetch) warmSlice(ctx context.Context, file uint64, slice *pb.Slice) error {
-	warmErr := run.extents.AddSlice(ctx, slice)
+	return run.checkWarmResult(ctx, file, slice, run.extents.AddSlice(ctx, file, slice))
+}
+
+// checkWarmResult ignores an extent that a change of file has freed. A missing extent that file still has is lost.
+func (run *treePrefetch) checkWarmResult(ctx context.Context, file uint64, slice *pb.Slice, warmErr error) error {
 	if errors.Is(warmErr, extentrpc.ErrNotFound) {
 		view, err := run.volume.readView(ctx, file, session.Query{Uncached: true})
 		if errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT) {
@@ -132,14 +135,10 @@ func (run *treePrefetch) warmSlice(ctx context.Context, file uint64, slice *pb.S
 		}
 		warmErr = fmt.Errorf("no running node has the bytes of %s: %w", run.volume.session.FormatPath(file), warmErr)
 	}
-	return run.convertWarmError(ctx, file, warmErr)
-}
-
-func (run *treePrefetch) convertWarmError(ctx context.Context, file uint64, err error) error {
-	if errors.Is(err, extentclient.ErrCacheTooSmall) {
-		return err
+	if errors.Is(warmErr, extentclient.ErrCacheTooSmall) {
+		return warmErr
 	}
-	return run.volume.convertExtentError(ctx, file, err)
+	return run.volume.convertExtentError(ctx, file, warmErr)
 }
 
 // verifyMetadata repeats each Load, and fails if much of that crosses the WAN again.

@@ -63,7 +63,8 @@ func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, 
 			return readResult{}, ErrVersionChanged
 		}
 		// The extent was overwritten and freed, or has moved, since the inode was read.
-		if !errors.Is(err, extentrpc.ErrNotFound) || attempt == maxReadAttempts || waitBeforeRetry(ctx, attempt) != nil {
+		isLastAttempt := attempt == maxReadAttempts || attempt > 0 && errors.Is(err, extentrpc.ErrIncompleteSearch) // Each such search waits for a node.
+		if !errors.Is(err, extentrpc.ErrNotFound) || isLastAttempt || waitBeforeRetry(ctx, attempt) != nil {
 			return readResult{}, volume.convertExtentError(ctx, file, err)
 		}
 	}

@@ -222,7 +222,7 @@ func (volume *Volume) convertExtentError(ctx context.Context, file uint64, err e
 		return session.ErrClosed
 	case errors.Is(err, extentrpc.ErrNoSpace):
 		return fmt.Errorf("%w: %w", syscall.ENOSPC, err)
-	case errors.Is(err, extentrpc.ErrUnreachable):
+	case errors.Is(err, extentrpc.ErrUnreachable), errors.Is(err, extentrpc.ErrIncompleteSearch):
 		_, ownerSite := volume.session.GetRetained(file)
 		volume.session.LogRefusal(file, ownerSite, err.Error())
 		return fmt.Errorf("%w: %w", syscall.EHOSTUNREACH, err)

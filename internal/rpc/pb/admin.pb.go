@@ -676,10 +676,12 @@ type NodeStatus struct {
 	// complete_extent_sets lists the shards for whose extents the node is a voter that has caught up.
 	CompleteExtentSets []uint32 `protobuf:"varint,32,rep,packed,name=complete_extent_sets,json=completeExtentSets,proto3" json:"complete_extent_sets,omitempty"`
 	// lagging_extent_sets lists the shards of which the node may lack extents that another voter has.
-	LaggingExtentSets []uint32          `protobuf:"varint,33,rep,packed,name=lagging_extent_sets,json=laggingExtentSets,proto3" json:"lagging_extent_sets,omitempty"`
-	Mobility          *MobilityCounters `protobuf:"bytes,24,opt,name=mobility,proto3" json:"mobility,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	LaggingExtentSets []uint32 `protobuf:"varint,33,rep,packed,name=lagging_extent_sets,json=laggingExtentSets,proto3" json:"lagging_extent_sets,omitempty"`
+	// incomplete_search_count counts the searches for extents of removed sites that have ended with EXTENT_CODE_INCOMPLETE_SEARCH.
+	IncompleteSearchCount uint64            `protobuf:"varint,40,opt,name=incomplete_search_count,json=incompleteSearchCount,proto3" json:"incomplete_search_count,omitempty"`
+	Mobility              *MobilityCounters `protobuf:"bytes,24,opt,name=mobility,proto3" json:"mobility,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -822,6 +824,13 @@ func (x *NodeStatus) GetLaggingExtentSets() []uint32 {
 		return x.LaggingExtentSets
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetIncompleteSearchCount() uint64 {
+	if x != nil {
+		return x.IncompleteSearchCount
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetMobility() *MobilityCounters {
@@ -1287,7 +1296,7 @@ const file_admin_proto_rawDesc = "" +
 	"sourceSite\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xac\x05\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xe4\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -1312,7 +1321,8 @@ const file_admin_proto_rawDesc = "" +
 	"\vis_outdated\x18\x11 \x01(\bR\n" +
 	"isOutdated\x120\n" +
 	"\x14complete_extent_sets\x18  \x03(\rR\x12completeExtentSets\x12.\n" +
-	"\x13lagging_extent_sets\x18! \x03(\rR\x11laggingExtentSets\x124\n" +
+	"\x13lagging_extent_sets\x18! \x03(\rR\x11laggingExtentSets\x126\n" +
+	"\x17incomplete_search_count\x18( \x01(\x04R\x15incompleteSearchCount\x124\n" +
 	"\bmobility\x18\x18 \x01(\v2\x18.roamfs.MobilityCountersR\bmobility\"i\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +

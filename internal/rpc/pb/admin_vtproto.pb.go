@@ -280,6 +280,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Degradation = m.Degradation.CloneVT()
 	r.Suspension = m.Suspension
 	r.IsOutdated = m.IsOutdated
+	r.IncompleteSearchCount = m.IncompleteSearchCount
 	r.Mobility = m.Mobility.CloneVT()
 	if rhs := m.Leaders; rhs != nil {
 		tmpContainer := make([]*LeaderStatus, len(rhs))
@@ -1100,6 +1101,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncompleteSearchCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncompleteSearchCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.LaggingExtentSets) > 0 {
 		var pksize2 int
@@ -2033,6 +2041,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IncompleteSearchCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IncompleteSearchCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4057,6 +4068,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingExtentSets", wireType)
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteSearchCount", wireType)
+			}
+			m.IncompleteSearchCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IncompleteSearchCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -7073,6 +7103,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingExtentSets", wireType)
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteSearchCount", wireType)
+			}
+			m.IncompleteSearchCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IncompleteSearchCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -37,6 +37,8 @@ const (
 	ExtentCode_EXTENT_CODE_STALE_MAP ExtentCode = 6
 	// The receiver cannot answer now, for example because it lacks the extent and has not caught up.
 	ExtentCode_EXTENT_CODE_UNAVAILABLE ExtentCode = 7
+	// No replica exists, but a node that may cache the extent has not answered.
+	ExtentCode_EXTENT_CODE_INCOMPLETE_SEARCH ExtentCode = 8
 )
 
 // Enum value maps for ExtentCode.
@@ -50,16 +52,18 @@ var (
 		5: "EXTENT_CODE_INVALID",
 		6: "EXTENT_CODE_STALE_MAP",
 		7: "EXTENT_CODE_UNAVAILABLE",
+		8: "EXTENT_CODE_INCOMPLETE_SEARCH",
 	}
 	ExtentCode_value = map[string]int32{
-		"EXTENT_CODE_OK":          0,
-		"EXTENT_CODE_NOT_FOUND":   1,
-		"EXTENT_CODE_UNREACHABLE": 2,
-		"EXTENT_CODE_NO_SPACE":    3,
-		"EXTENT_CODE_CORRUPT":     4,
-		"EXTENT_CODE_INVALID":     5,
-		"EXTENT_CODE_STALE_MAP":   6,
-		"EXTENT_CODE_UNAVAILABLE": 7,
+		"EXTENT_CODE_OK":                0,
+		"EXTENT_CODE_NOT_FOUND":         1,
+		"EXTENT_CODE_UNREACHABLE":       2,
+		"EXTENT_CODE_NO_SPACE":          3,
+		"EXTENT_CODE_CORRUPT":           4,
+		"EXTENT_CODE_INVALID":           5,
+		"EXTENT_CODE_STALE_MAP":         6,
+		"EXTENT_CODE_UNAVAILABLE":       7,
+		"EXTENT_CODE_INCOMPLETE_SEARCH": 8,
 	}
 )
 
@@ -1864,7 +1868,7 @@ const file_extent_proto_rawDesc = "" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\"=\n" +
 	"\fCacheRecords\x12-\n" +
-	"\arecords\x18\x01 \x03(\v2\x13.roamfs.CacheRecordR\arecords*\xdc\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x13.roamfs.CacheRecordR\arecords*\xff\x01\n" +
 	"\n" +
 	"ExtentCode\x12\x12\n" +
 	"\x0eEXTENT_CODE_OK\x10\x00\x12\x19\n" +
@@ -1874,7 +1878,8 @@ const file_extent_proto_rawDesc = "" +
 	"\x13EXTENT_CODE_CORRUPT\x10\x04\x12\x17\n" +
 	"\x13EXTENT_CODE_INVALID\x10\x05\x12\x19\n" +
 	"\x15EXTENT_CODE_STALE_MAP\x10\x06\x12\x1b\n" +
-	"\x17EXTENT_CODE_UNAVAILABLE\x10\a*\xa2\x01\n" +
+	"\x17EXTENT_CODE_UNAVAILABLE\x10\a\x12!\n" +
+	"\x1dEXTENT_CODE_INCOMPLETE_SEARCH\x10\b*\xa2\x01\n" +
 	"\n" +
 	"CacheQueue\x12\x15\n" +
 	"\x11CACHE_QUEUE_GHOST\x10\x00\x12\x1b\n" +

@@ -173,6 +173,28 @@ func TestExtentOfRemovedSiteIsLostOnlyIfAllSitesLackIt(t *testing.T) {
 	requireError(t, reader.readExtents(intact), nil)
 }
 
+func TestSearchWithoutTheCacheNodeIsIncomplete(t *testing.T) {
+	t.Parallel()
+	var isRemoved atomic.Bool
+	cluster := startCluster(t, 2, func(config *ServiceConfig) {
+		config.IsSiteRemoved = func(site uint32) bool { return site == 1 && isRemoved.Load() }
+	})
+	site, extent := cluster.sites[2], cluster.sites[1].putExtent(100)
+	set, cacheNode := site.client.NewWarmSet(), site.getCacheNode(extent)
+	requireError(t, set.AddSlice(t.Context(), 1, extent.getSlice(0, 100)), nil)
+	isRemoved.Store(true)
+	cacheNode.stopService()
+	requireError(t, site.readExtents(extent), extentrpc.ErrIncompleteSearch)
+	requireError(t, set.Verify(t.Context(), keepError), extentrpc.ErrIncompleteSearch)
+	cacheNode.startService()
+	requireError(t, site.readExtents(extent), nil)
+	var searchCount int64
+	for _, node := range site.nodes {
+		searchCount += node.getStatus().IncompleteSearchCount
+	}
+	requireEqual(t, "an incomplete search was counted", searchCount > 0, true)
+}
+
 // A node that has just rejoined its site still counts its own isolation as the other site's silence.
 func TestOutdatedRefusalOfOneNodeFailsNoRead(t *testing.T) {
 	t.Parallel()

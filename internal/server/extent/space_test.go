@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -55,16 +56,18 @@ func TestCopySlicesConcatenatesSources(t *testing.T) {
 	requireError(t, service.CopySlices(t.Context(), []*pb.Slice{missing.getSlice(0, 10)}, site.newExtent(10).claim, 0), extentrpc.ErrNotFound)
 }
 
+func keepError(_ context.Context, _ uint64, _ *pb.Slice, err error) error { return err }
+
 func TestWarmSetReportsEviction(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 2, func(config *ServiceConfig) { config.CacheBytes = 2 << 20 })
 	site, remote := cluster.sites[2], cluster.sites[1].putExtent(1<<20)
 	set := site.client.NewWarmSet()
-	requireError(t, set.AddSlice(t.Context(), remote.getSlice(0, 1<<20)), nil)
-	requireError(t, set.Verify(t.Context()), nil)
+	requireError(t, set.AddSlice(t.Context(), 1, remote.getSlice(0, 1<<20)), nil)
+	requireError(t, set.Verify(t.Context(), keepError), nil)
 	site.shards.degradedNode.Store(site.getCacheNode(remote).number)
-	requireError(t, set.Verify(t.Context()), nil)
+	requireError(t, set.Verify(t.Context(), keepError), nil)
 	site.shards.degradedNode.Store(0)
 	requireError(t, site.getService(site.getCacheNode(remote).number).cache.Trim(0), nil)
-	requireError(t, set.Verify(t.Context()), extentclient.ErrCacheTooSmall)
+	requireError(t, set.Verify(t.Context(), keepError), extentclient.ErrCacheTooSmall)
 }

@@ -34,6 +34,8 @@ type Status struct {
 	ScrubbedBytes int64
 	// CorruptReadCount counts the reads of a replica that failed verification.
 	CorruptReadCount int64
+	// IncompleteSearchCount counts the fetches that failed with extentrpc.ErrIncompleteSearch.
+	IncompleteSearchCount int64
 	// RepairedCount counts the missing or damaged replicas that were restored.
 	RepairedCount                               int64
 	FreedCount, DemotedCount, AuditFailureCount int64
@@ -41,7 +43,7 @@ type Status struct {
 
 type counters struct {
 	writtenBytes, readBytes, cacheHitBytes, wanFetchedBytes, stagedBytes, scrubbedBytes atomic.Int64
-	cacheFailureCount, corruptReadCount, repairedCount                                  atomic.Int64
+	cacheFailureCount, corruptReadCount, repairedCount, incompleteSearchCount           atomic.Int64
 	freedCount, demotedCount, auditFailureCount                                         atomic.Int64
 }
 
@@ -66,6 +68,8 @@ func (service *Service) GetStatus() Status {
 		FreedCount:        counters.freedCount.Load(),
 		DemotedCount:      counters.demotedCount.Load(),
 		AuditFailureCount: counters.auditFailureCount.Load(),
+
+		IncompleteSearchCount: counters.incompleteSearchCount.Load(),
 	}
 }
 

@@ -87,7 +87,11 @@ func (service *Service) receiveFromAnySite(ctx context.Context, active *fetch) e
 	}
 	site, failures := service.locateCopy(ctx, active, extentrpc.IsUnavailable(sourceErr))
 	if site == 0 && isRemoved {
-		return cmp.Or(combineLocateFailures(failures), sourceErr)
+		err := combineLocateFailures(failures)
+		if errors.Is(err, extentrpc.ErrIncompleteSearch) {
+			service.counters.incompleteSearchCount.Add(1)
+		}
+		return cmp.Or(err, sourceErr)
 	} else if site == 0 {
 		return sourceErr
 	}
@@ -97,13 +101,15 @@ func (service *Service) receiveFromAnySite(ctx context.Context, active *fetch) e
 	return nil
 }
 
-// combineLocateFailures returns nil only if each site has answered that it has no copy.
+// combineLocateFailures returns nil only if each voter of each site has answered that it has no copy.
 func combineLocateFailures(failures []error) error {
 	if unanswered := slices.DeleteFunc(slices.Clone(failures), isWithoutGoodCopy); len(unanswered) > 0 {
 		return extentrpc.NewUnavailableError(unanswered...)
 	}
-	if index := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, extentrpc.ErrCorrupt) }); index >= 0 {
-		return failures[index]
+	for _, kind := range []error{extentrpc.ErrIncompleteSearch, extentrpc.ErrCorrupt} {
+		if index := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, kind) }); index >= 0 {
+			return failures[index]
+		}
 	}
 	return nil
 }

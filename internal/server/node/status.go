@@ -128,6 +128,7 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 		Node: node.number, IsVerified: host.IsVerified, Capacity: node.getCapacity(), MountCount: uint32(node.router.mounts.getCount()),
 		ExtentBytes: uint64(extents.ReplicaBytes), CacheBytes: uint64(extents.CacheBytes), RequestCount: node.router.requestCount.Load(),
 		Degradation: host.Degradation, CompleteExtentSets: node.learners.listCaughtUpShards(), Mobility: sumMobilityCounters(shards),
+		IncompleteSearchCount: uint64(extents.IncompleteSearchCount),
 	}
 	status.LaggingExtentSets = slices.DeleteFunc(slices.Clone(status.CompleteExtentSets), func(shard uint32) bool { return slices.Contains(currentShards, shard) })
 	status.Suspension, status.IsOutdated = node.admission.describeSuspension()

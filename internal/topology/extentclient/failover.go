@@ -164,6 +164,9 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (exte
 	if extentrpc.IsUnavailable(err) {
 		client.config.Shards.RequestRefresh()
 	}
+	if call.request.GetLocate() != nil && errors.Is(err, extentrpc.ErrNotFound) && slices.ContainsFunc(slices.Collect(maps.Values(failures)), extentrpc.IsUnavailable) {
+		err = extentrpc.ErrIncompleteSearch
+	}
 	return extentrpc.Response{}, err
 }
 

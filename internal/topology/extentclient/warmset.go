@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // maxConcurrentWarmChecks bounds the calls of WarmSet.Verify, and so the bytes that it fetches again.
@@ -25,24 +24,29 @@ type WarmSet struct {
 
 	mutex sync.Mutex
 	// nodeBySlice has the node that cached each slice.
-	nodeBySlice map[*pb.Slice]uint32
+	nodeBySlice map[fileSlice]uint32
 	bytesByNode map[uint32]int64
+}
+
+type fileSlice struct {
+	file  uint64
+	slice *pb.Slice
 }
 
 // NewWarmSet returns an empty WarmSet.
 func (client *Client) NewWarmSet() *WarmSet {
-	return &WarmSet{client: client, nodeBySlice: map[*pb.Slice]uint32{}, bytesByNode: map[uint32]int64{}}
+	return &WarmSet{client: client, nodeBySlice: map[fileSlice]uint32{}, bytesByNode: map[uint32]int64{}}
 }
 
-// AddSlice copies slice into the cache. It returns ErrCacheTooSmall as soon as one node's share of the set exceeds its cache.
-func (set *WarmSet) AddSlice(ctx context.Context, slice *pb.Slice) error {
+// AddSlice copies slice of file into the cache. It returns ErrCacheTooSmall as soon as one node's share of the set exceeds its cache.
+func (set *WarmSet) AddSlice(ctx context.Context, file uint64, slice *pb.Slice) error {
 	reply, err := set.warmSlice(ctx, slice)
 	if reply == nil {
 		return err
 	}
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	set.nodeBySlice[slice] = reply.CacheNode
+	set.nodeBySlice[fileSlice{file, slice}] = reply.CacheNode
 	if set.bytesByNode[reply.CacheNode] += int64(slice.Length); set.bytesByNode[reply.CacheNode] > reply.CacheLimitBytes {
 		return fmt.Errorf("%w: the share of node %d exceeds the %s that its --cache-mib and its free space allow",
 			ErrCacheTooSmall, reply.CacheNode, humanize.IBytes(uint64(max(0, reply.CacheLimitBytes))))
@@ -51,21 +55,21 @@ func (set *WarmSet) AddSlice(ctx context.Context, slice *pb.Slice) error {
 }
 
 // Verify returns ErrCacheTooSmall if a slice has been evicted, for example by the reads of other mounts.
-// It ignores extents that have been freed, and copies a slice again if another node now serves it.
+// convertError gives the result for a slice whose request has failed. Verify copies a slice again if another node now serves it.
 // No AddSlice may be in progress.
-func (set *WarmSet) Verify(ctx context.Context) error {
+func (set *WarmSet) Verify(ctx context.Context, convertError func(ctx context.Context, file uint64, slice *pb.Slice, err error) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentWarmChecks)
-	for slice, node := range set.nodeBySlice {
+	for added, node := range set.nodeBySlice {
 		group.Go(func() error {
-			reply, err := set.warmSlice(ctx, slice)
+			reply, err := set.warmSlice(ctx, added.slice)
 			if reply.GetWanBytes() > 0 && reply.CacheNode == node || reply.GetIsRefused() {
 				return fmt.Errorf("%w: node %d lacks a part of it in its cache of %s",
 					ErrCacheTooSmall, reply.CacheNode, humanize.IBytes(uint64(max(0, reply.CacheLimitBytes))))
-			} else if errors.Is(err, extentrpc.ErrNotFound) {
-				return nil
+			} else if err != nil {
+				return convertError(ctx, added.file, added.slice, err)
 			}
-			return err
+			return nil
 		})
 	}
 	return group.Wait()

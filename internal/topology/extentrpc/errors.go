@@ -18,6 +18,9 @@ var (
 	// ErrNotFound means that Extent.site lacks the extent and no other site offered it. The caller's
 	// inode is outdated.
 	ErrNotFound = block.ErrNotFound
+	// ErrIncompleteSearch is an ErrNotFound without the answer of a node that may cache the extent. For an extent
+	// of a removed site, that cache can be the only copy.
+	ErrIncompleteSearch = fmt.Errorf("%w, but a node that may cache it has not answered", ErrNotFound)
 	// ErrUnreachable means that a needed node or site completed no round trip for fragment.RefusalTimeout.
 	ErrUnreachable = errors.New("extent replicas are unreachable")
 	// ErrNoSpace means that too few replicas have space for the extent.
@@ -29,11 +32,12 @@ var (
 )
 
 var errorsByCode = map[pb.ExtentCode]error{
-	pb.ExtentCode_EXTENT_CODE_NOT_FOUND:   ErrNotFound,
-	pb.ExtentCode_EXTENT_CODE_UNREACHABLE: ErrUnreachable,
-	pb.ExtentCode_EXTENT_CODE_NO_SPACE:    ErrNoSpace,
-	pb.ExtentCode_EXTENT_CODE_CORRUPT:     ErrCorrupt,
-	pb.ExtentCode_EXTENT_CODE_INVALID:     ErrInvalid,
+	pb.ExtentCode_EXTENT_CODE_NOT_FOUND:         ErrNotFound,
+	pb.ExtentCode_EXTENT_CODE_UNREACHABLE:       ErrUnreachable,
+	pb.ExtentCode_EXTENT_CODE_NO_SPACE:          ErrNoSpace,
+	pb.ExtentCode_EXTENT_CODE_CORRUPT:           ErrCorrupt,
+	pb.ExtentCode_EXTENT_CODE_INVALID:           ErrInvalid,
+	pb.ExtentCode_EXTENT_CODE_INCOMPLETE_SEARCH: ErrIncompleteSearch,
 }
 
 const (
@@ -128,6 +132,9 @@ func EncodeError(err error) *pb.ExtentResponse {
 		if errors.Is(err, kind) {
 			response.Code = code
 		}
+	}
+	if errors.Is(err, ErrIncompleteSearch) { // It matches two codes.
+		response.Code = pb.ExtentCode_EXTENT_CODE_INCOMPLETE_SEARCH
 	}
 	return response
 }
