@@ -11,7 +11,9 @@ If bytes are missing and a node was down or starting, it repairs the names, list
 
 **Rejected.** If the search itself needed every node's answer, one dead node would stop `site remove` before it has ended the lost site's locks and pins.
 
-**Limit.** An outage that falls between two polls is not seen. It loses an extent only if the search of `site remove` has missed that too.
+**Second fix.** The polls missed an outage that fell between two of them, and a node that only the searching node could not reach. Each node now counts the searches that lacked an answer
+([536](bug-536-prefetch-skips-lost-bytes.md)), and the repair lists nothing if a count changes while it runs. This was found by reading the code, and no script has shown it on real processes.
+`TestSearchWithoutTheCacheNodeIsIncomplete` and `TestIncompleteSearchShowsAnOutageBetweenPolls` test the two halves.
 
 **Cost.** The list of incomplete files needs every node to run or to be removed. A repair makes one status request a second.
 

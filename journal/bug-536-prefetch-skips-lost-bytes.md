@@ -1,4 +1,4 @@
-# Bug 536: `prefetch --wait` succeeded without the bytes of a removed site (fixed in part)
+# Bug 536: `prefetch --wait` succeeded without the bytes of a removed site
 
 **Found by** the independent tester of the operator's fixes (a model). After `site remove`, the command printed "is cached", and reads gave `EIO` (Linux 7.3.0-fc-v892).
 
@@ -8,7 +8,10 @@
 
 **Cost.** One request to the owner for each missing extent. The command stops at the first lost one, so the intact files of an incomplete tree need `--files-from`.
 
-**What remains.** Two answers of "not found" still count as a loss while the node that caches the extent is down, so a read gives `EIO` until its return. [533](bug-533-repair-misses-cache-of-stopped-node.md) says why the search does not wait for that node.
-From reading the code: the last pass of `prefetch`, which looks for evictions, still skips an extent that has gone missing since its copy. No fix was tried for either.
+**Second fix.** Two answers of "not found" still counted as a loss while the node that cached the extent was down, so a read gave `EIO`. The search now has its own result for that, `ErrIncompleteSearch`,
+which reads and `prefetch` report as `EHOSTUNREACH`. Staging still takes it for "not found", for the reason in [533](bug-533-repair-misses-cache-of-stopped-node.md). That drops nothing: the file keeps its slices, and the next repair searches again.
+The last pass of `prefetch`, which looks for evictions, now checks a missing extent against its file, like the first.
 
-**Tests.** `operator/prefetch_succeeds_without_bytes_of_removed_site`, whose `--errno` shows the `EIO`, and `TestPrefetchSkipsFreedExtents`.
+**Cost.** Bytes that are really lost also give `EHOSTUNREACH` while one of their possible cache nodes is down. The wire format has one more result code.
+
+**Tests** (Linux 7.3.0-fc-v892). `operator/prefetch_succeeds_without_bytes_of_removed_site`, whose `--errno` showed the `EIO`, `TestSearchWithoutTheCacheNodeIsIncomplete` and `TestPrefetchSkipsFreedExtents`.

@@ -21,6 +21,9 @@ The mount keeps its lease and its bytes. The owner stops asking a second after t
 
 A read must return the writes that have returned, and only the writer's memory has them. So the owner can wait, refuse, or discard them, and the first and the last were the bugs above.
 
-**Left to try.** The mount could send its bytes to the owner without storing them at its own site, as small writes of a contended file do.
+Serving them from that memory without a save is wrong too: if the mount then dies, a later read returns older bytes than an earlier one.
+
+**Not tried.** The mount could store its bytes at another site. That needs extent writes across sites, which no node accepts, with their own space checks and garbage collection.
+The owner's execution of small writes is no substitute, since it takes at most 64 KiB and needs a file without a write lease. So this refusal has neither a failed attempt nor a proof.
 
 **Test.** `storage/unsaved_writer_blocks_readers --success` is an expected failure.

@@ -10,4 +10,7 @@
 
 **Unchanged.** The create and each further 16 MiB are separate changes, so a failure can leave a new file empty, or longer content incomplete.
 
+That breaks no promise. The call returns its error, the documentation of `WriteFile` names both results and the remedy, and `os.WriteFile` has them too.
+Removing the new file after a failure could remove what another client has saved in it meanwhile.
+
 **Tests** (Linux 7.3.0-fc-v892): `TestFailedWriteFileKeepsTheContent`, `TestWriteFileReplacesContentOfEachSize`.

@@ -70,7 +70,7 @@ func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials, ou
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	recovery.absentNodes = &absentNodeSet{client: client, names: map[string]bool{}}
+	recovery.absentNodes = newAbsentNodeSet(client)
 	recovery.absentNodes.addAbsentNodes(sites)
 	go recovery.absentNodes.pollNodes(ctx)
 	err := recovery.DetachSites(ctx)

@@ -85,6 +85,8 @@ type NodeStatus struct {
 	CacheBytes     uint64 `json:"cache_bytes"`
 	// RequestCount counts the requests of mounts since the node started, without heartbeats.
 	RequestCount uint64 `json:"requests"`
+	// IncompleteSearchCount is that of pb.NodeStatus.
+	IncompleteSearchCount uint64 `json:"-"`
 }
 
 // Degradation is why a node holds no role.
@@ -303,7 +305,8 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, site *pb.AdminResponse,
 		Name: client.GetNodeName(node.Node), Number: node.Node, State: "up", Error: node.Error,
 		Membership: strings.ToLower(strings.TrimPrefix(membership, "SITE_NODE_STATE_")), LeaderCount: len(node.Leaders),
 		MountCount: node.MountCount, ExtentBytes: node.ExtentBytes, CacheBytes: node.CacheBytes, RequestCount: node.RequestCount,
-		CapacityBytes: node.Capacity.GetTotalBytes(), AvailableBytes: node.Capacity.GetAvailableBytes(),
+		IncompleteSearchCount: node.IncompleteSearchCount,
+		CapacityBytes:         node.Capacity.GetTotalBytes(), AvailableBytes: node.Capacity.GetAvailableBytes(),
 	}
 	if node.IsOutdated {
 		status.Suspension = node.Suspension
