@@ -13,3 +13,6 @@ Rejected: letting a node add any site whose certificate it accepts. It would lac
 **Cost.** `site accept-disks` asks all sites once the accepted one serves, so it returns up to 6 s later in a cut.
 
 **Tests** (Linux 7.3.0-fc-v892): `TestSiteThatAnotherLacksIsReportedAndAnnounced`, and `operator/restore_forgets_added_site`, which fails without the fix.
+
+The manual's earlier remedy, to give all nodes the latest cluster file, failed for an independent tester of the operator's tools (a model): that file marks nodes that were replaced since the backup as removed, and they exit.
+The manual now uses the backup's file, which `operator/restore_has_no_usable_cluster_file` follows.

@@ -49,6 +49,25 @@ type membershipChange struct {
 	client  *admin.Client
 }
 
+func (change *membershipChange) reconcileClusterFile() error {
+	restoredNames, err := change.client.ReconcileClusterFile(change.command.Context(), change.config)
+	for _, name := range restoredNames {
+		change.printProgress("A restore has undone the removal of %s. Delete its certificates from revoked_serials in %s.", name, change.path)
+	}
+	return err
+}
+
+// writeAddition must precede the change of the cluster, so that a repeated command uses the same numbers.
+func (change *membershipChange) writeAddition() error {
+	if err := change.config.Validate(); err != nil {
+		return err
+	}
+	if err := change.reconcileClusterFile(); err != nil {
+		return err
+	}
+	return change.writeClusterFile()
+}
+
 func (change *membershipChange) writeClusterFile() error {
 	if err := change.config.Validate(); err != nil {
 		return err
@@ -107,8 +126,7 @@ func newNodeAddCommand() *cobra.Command {
 		} else if node.Number = existing.Number; !slices.Contains(site.Nodes, node) {
 			return fmt.Errorf("%q already has a different node %q", change.path, name)
 		}
-		// The file comes first, so that a repeated command uses the same node number.
-		if err := change.writeClusterFile(); err != nil {
+		if err := change.writeAddition(); err != nil {
 			return err
 		}
 		if err := change.client.AddNode(change.command.Context(), site, node); err != nil {
@@ -159,6 +177,9 @@ func newNodeRemoveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := change.reconcileClusterFile(); err != nil {
+			return err
+		}
 		if err := change.client.RemoveNode(change.command.Context(), site.Number, node.Number); err != nil {
 			return err
 		}
@@ -193,7 +214,7 @@ func addSite(change *membershipChange, argument string) error {
 	} else {
 		return fmt.Errorf("%q already has a different site %q", change.path, site.Name)
 	}
-	if err := change.writeClusterFile(); err != nil {
+	if err := change.writeAddition(); err != nil {
 		return err
 	}
 	if err := change.client.AddSite(change.command.Context(), &site); err != nil {

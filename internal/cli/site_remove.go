@@ -23,6 +23,9 @@ for a new site. Run "roamfs fsck PATH --repair" next.` + membershipHelp,
 }
 
 func removeSites(change *membershipChange, argument string) error {
+	if err := change.reconcileClusterFile(); err != nil {
+		return err
+	}
 	var siteMask uint32
 	for name := range strings.SplitSeq(argument, ",") {
 		number, err := change.config.FindSiteNumber(name)

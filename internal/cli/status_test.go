@@ -51,8 +51,8 @@ func formatClusterStatus(t *testing.T, client *admin.Client) string {
 func TestSiteThatAnotherLacksIsReportedAndAnnounced(t *testing.T) {
 	for acceptedSite := uint32(1); acceptedSite <= 2; acceptedSite++ {
 		client := newTwoSiteClient(map[uint32]*pb.AdminResponse{
-			1: {Map: &pb.SiteMap{MapGroup: &pb.ReplicaSet{}}, Nodes: []*pb.NodeStatus{{Node: 1}}},
-			2: {Map: &pb.SiteMap{MapGroup: &pb.ReplicaSet{}}, Nodes: []*pb.NodeStatus{{Node: 2, Links: []*pb.LinkStatus{{PeerSite: 1}}}}},
+			1: {Map: &pb.SiteMap{MapGroup: &pb.ReplicaSet{}}, Nodes: []*pb.NodeStatus{{Node: 1, Leaders: []*pb.LeaderStatus{{}}}}},
+			2: {Map: &pb.SiteMap{MapGroup: &pb.ReplicaSet{}}, Nodes: []*pb.NodeStatus{{Node: 2, Leaders: []*pb.LeaderStatus{{}}, Links: []*pb.LinkStatus{{PeerSite: 1}}}}},
 		})
 		if output := formatClusterStatus(t, client); !strings.Contains(output, "unknown to tokyo") || strings.Contains(output, "unknown to seoul") {
 			t.Errorf("expected that only seoul is unknown:\n%s", output)

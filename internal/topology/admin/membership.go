@@ -22,12 +22,19 @@ const (
 )
 
 func (client *Client) changeMembership(ctx context.Context, site uint32, change *pb.MembershipChange) error {
+	_, err := client.commitChange(ctx, site, change)
+	return err
+}
+
+// commitChange returns the map of site after change.
+func (client *Client) commitChange(ctx context.Context, site uint32, change *pb.MembershipChange) (*pb.SiteMap, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	if _, err := client.Call(ctx, &pb.AdminRequest{Site: site, Kind: &pb.AdminRequest_ChangeMembership{ChangeMembership: change}}); err != nil {
-		return fmt.Errorf("site %q: %w", client.GetSiteName(site), err)
+	response, err := client.Call(ctx, &pb.AdminRequest{Site: site, Kind: &pb.AdminRequest_ChangeMembership{ChangeMembership: change}})
+	if err != nil {
+		return nil, fmt.Errorf("site %q: %w", client.GetSiteName(site), err)
 	}
-	return nil
+	return response.Map, nil
 }
 
 // changeOtherSites tries every site but excludedSite, also after a failure.

@@ -16,33 +16,35 @@ import (
 // RemoveSites records at all other sites that those in the bit set siteMask are lost. It changes nothing while one
 // of them is reachable or another site is not. Once any site has recorded a removal, it completes that in any case.
 func (client *Client) RemoveSites(ctx context.Context, siteMask uint32) error {
-	if err := client.checkRemoval(ctx, siteMask); err != nil {
+	sites, err := client.checkRemoval(ctx, siteMask)
+	if err != nil {
 		return err
 	}
 	client.MergeMap(&pb.SiteMap{RemovedSites: siteMask})
-	return client.changeOtherSites(ctx, 0, &pb.MembershipChange{RemovedSites: client.GetConfig().GetRemovedSiteMask()})
+	// A removal that only the cluster file has may have been undone by a restore.
+	return client.changeOtherSites(ctx, 0, &pb.MembershipChange{RemovedSites: siteMask | getReportedRemovals(sites)})
 }
 
-// checkRemoval gives the gateways fragment.RefusalTimeout to notice a site that has just failed.
-func (client *Client) checkRemoval(ctx context.Context, siteMask uint32) error {
+// checkRemoval gives the gateways fragment.RefusalTimeout to notice a site that has just failed. It returns the last statuses.
+func (client *Client) checkRemoval(ctx context.Context, siteMask uint32) ([]SiteStatus, error) {
 	isListed := func(site uint32) bool { return siteMask&(1<<site) != 0 }
 	if !slices.ContainsFunc(client.GetConfig().GetSiteNumbers(), func(site uint32) bool { return !isListed(site) }) {
-		return fmt.Errorf("cluster %q would have no site left", client.GetConfig().Name)
+		return nil, fmt.Errorf("cluster %q would have no site left", client.GetConfig().Name)
 	}
 	for deadline := time.Now().Add(fragment.RefusalTimeout); ; {
 		sites := client.GetStatus(ctx).Sites
 		for _, site := range sites {
 			if isListed(site.Number) && site.IsReachable {
-				return fmt.Errorf("site %q is still reachable, and its removal would lose all that it owns: "+
+				return nil, fmt.Errorf("site %q is still reachable, and its removal would lose all that it owns: "+
 					"move its files away, copy its sealed trees with \"seal --copy-at\", and stop its nodes first", site.Name)
 			}
 			if !isListed(site.Number) && !site.IsReachable {
-				return fmt.Errorf("site %q must take part and does not answer: repair it, or name it too if it is lost: %s", site.Name, site.Error)
+				return nil, fmt.Errorf("site %q must take part and does not answer: repair it, or name it too if it is lost: %s", site.Name, site.Error)
 			}
 		}
 		err := cmp.Or(findUnavailableSite(sites, siteMask), findLiveLink(sites, siteMask))
 		if err == nil || time.Now().After(deadline) || clock.SleepFor(ctx, pollInterval) != nil {
-			return err
+			return sites, err
 		}
 	}
 }

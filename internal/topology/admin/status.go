@@ -55,7 +55,7 @@ type SiteStatus struct {
 
 	Map   *pb.SiteMap `json:"-"`
 	links []LinkStatus
-	// linkedSites is the bit set of the sites that any of its nodes knows.
+	// linkedSites is the bit set of the sites that any leader of its groups knows. Other nodes may have an old site map.
 	linkedSites uint32
 }
 
@@ -164,7 +164,9 @@ func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus
 	status.IsMapUnderReplicated = lacksVoter(leaders[sitemap.MapGroup], response.Map.GetMapGroup(), response.Nodes)
 	for _, node := range response.Nodes {
 		for _, link := range node.Links {
-			status.linkedSites |= 1 << link.PeerSite
+			if len(node.Leaders) > 0 {
+				status.linkedSites |= 1 << link.PeerSite
+			}
 		}
 		status.Mobility.addCounters(node.Mobility)
 		status.Nodes = append(status.Nodes, client.summarizeNode(node, response, leaders))

@@ -1,0 +1,90 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
+)
+
+// ReconcileClusterFile must precede an addition or a removal, which identifies nodes and sites by their numbers in file. It fails if
+// the cluster uses one of those for another member. It reverts, in file and in GetConfig, the removals that a restore has undone, and returns their names.
+func (client *Client) ReconcileClusterFile(ctx context.Context, file *cluster.Config) (restoredNames []string, err error) {
+	for {
+		sites, previousCount := client.GetStatus(ctx).Sites, len(restoredNames)
+		for _, site := range sites {
+			if err := checkAddedNodes(file, site); err != nil {
+				return nil, err
+			}
+			names, err := client.revertRemovals(ctx, file, site, getReportedRemovals(sites))
+			if err != nil {
+				return nil, err
+			}
+			restoredNames = append(restoredNames, names...)
+		}
+		if len(restoredNames) == previousCount {
+			return restoredNames, nil
+		}
+		if err := file.Validate(); err != nil {
+			return nil, fmt.Errorf("a restore has undone the removal of %q, so use the cluster file of its backup: %w", restoredNames, err)
+		}
+		client.config.Store(sitemap.MergeConfig(file, &pb.SiteMap{}))
+	}
+}
+
+// getReportedRemovals returns the bit set of the sites that any of sites has removed.
+func getReportedRemovals(sites []SiteStatus) (siteMask uint32) {
+	for _, site := range sites {
+		siteMask |= site.Map.GetRemovedSites()
+	}
+	return siteMask
+}
+
+func checkAddedNodes(file *cluster.Config, status SiteStatus) error {
+	const format = "%s number %d belongs to %q at %s, and to %q in the cluster file: use the current cluster file"
+	for _, added := range status.Map.GetAddedNodes() {
+		node, nodeSite := file.GetNode(added.Number)
+		if site := file.GetSite(added.Site); node == nil && site != nil && site.Name != added.SiteName {
+			return fmt.Errorf(format, "site", added.Site, added.SiteName, status.Name, site.Name)
+		}
+		if node != nil && (node.Name != added.Name || nodeSite.Number != added.Site) {
+			return fmt.Errorf(format, "node", added.Number, added.Name, status.Name, node.Name)
+		}
+	}
+	return nil
+}
+
+// revertRemovals makes the removed nodes and sites of file members again if site still has them, except for the sites in the bit set reportedRemovals.
+func (client *Client) revertRemovals(ctx context.Context, file *cluster.Config, site SiteStatus, reportedRemovals uint32) (names []string, err error) {
+	var nodes []cluster.Node
+	if listed := file.GetSite(site.Number); listed != nil && site.isServing() {
+		nodes = listed.Nodes
+	}
+	siteMap, siteMask := site.Map, file.GetRemovedSiteMask()&site.linkedSites&^reportedRemovals
+	isRestored := func(node cluster.Node) bool { return node.IsRemoved && sitemap.FindNode(siteMap, node.Number) != nil }
+	if siteMask == 0 && !slices.ContainsFunc(nodes, isRestored) {
+		return nil, nil
+	}
+	// A status can lack the latest removal. An empty change returns the committed map.
+	if siteMap, err = client.commitChange(ctx, site.Number, &pb.MembershipChange{}); err != nil {
+		return nil, err
+	}
+	for index, node := range nodes {
+		if isRestored(node) {
+			nodes[index].IsRemoved, names = false, append(names, node.Name)
+		}
+	}
+	removedSites := file.RemovedSites
+	file.RemovedSites = nil
+	for _, removed := range removedSites {
+		if siteMask&^siteMap.RemovedSites&(1<<removed.Number) != 0 {
+			file.Sites, names = append(file.Sites, removed), append(names, removed.Name)
+		} else {
+			file.RemovedSites = append(file.RemovedSites, removed)
+		}
+	}
+	return names, nil
+}
