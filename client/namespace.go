@@ -68,44 +68,67 @@ func (client *Client) MkdirAll(ctx context.Context, path string, mode fs.FileMod
 // Remove removes a file or an empty directory. A file that is open stays usable until it is closed,
 // or gives ESTALE once the client that has it open has been silent for 90 s.
 func (client *Client) Remove(ctx context.Context, path string) error {
-	return client.useLocation(ctx, "remove", path, changeLast, func(found location) error {
-		if found.inode.ID == 0 {
-			return syscall.ENOENT
-		}
-		if err := client.checkNameChange(found); err != nil {
-			return err
-		}
-		if isDirectory(found.inode) {
-			return client.volume.RemoveDirectory(ctx, client.caller, found.parent.ID, found.name)
-		}
-		return client.volume.Unlink(ctx, client.caller, found.parent.ID, found.name)
-	})
+	return client.useLocation(ctx, "remove", path, changeLast, func(found location) error { return client.removeLocation(ctx, found) })
 }
 
-// RemoveAll removes path and everything below it. It is not atomic. A missing path is no error.
+func (client *Client) removeLocation(ctx context.Context, found location) error {
+	if found.inode.ID == 0 {
+		return syscall.ENOENT
+	}
+	if err := client.checkNameChange(found); err != nil {
+		return err
+	}
+	if isDirectory(found.inode) {
+		return client.volume.RemoveDirectory(ctx, client.caller, found.parent.ID, found.name)
+	}
+	return client.volume.Unlink(ctx, client.caller, found.parent.ID, found.name)
+}
+
+// RemoveAll removes path and everything below it, and follows no symbolic link there. It is not atomic. A missing path is no error.
 func (client *Client) RemoveAll(ctx context.Context, path string) error {
 	path = cmp.Or(strings.TrimRight(path, "/"), path) // Remove would refuse a symbolic link before a slash.
-	err := client.Remove(ctx, path)
-	if errors.Is(err, syscall.ENOTEMPTY) {
-		if err = client.removeChildren(ctx, path); err == nil {
-			err = client.Remove(ctx, path)
+	return client.removeTree(ctx, path, func() (location, error) { return client.resolvePath(ctx, path, changeLast) })
+}
+
+// removeTree is RemoveAll for the result of resolve. Only errors use path, whose components may have become symbolic links.
+func (client *Client) removeTree(ctx context.Context, path string, resolve func() (location, error)) error {
+	var found location
+	remove := func() (err error) {
+		if found, err = resolve(); err != nil {
+			return err
 		}
+		return client.removeLocation(ctx, found)
+	}
+	err := retryWhileStale(remove)
+	if errors.Is(err, syscall.ENOTEMPTY) {
+		// ESTALE means that another client has removed the directory.
+		if err := client.removeChildren(ctx, path, found.inode); err != nil && !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.ENOENT) {
+			return err
+		}
+		err = retryWhileStale(remove)
 	}
 	if errors.Is(err, syscall.ENOENT) {
 		return nil
 	}
-	return err
+	return newPathError("remove", path, err)
 }
 
-func (client *Client) removeChildren(ctx context.Context, directory string) error {
-	entries, err := client.ReadDir(ctx, directory)
+func (client *Client) removeChildren(ctx context.Context, path string, directory volume.Attributes) error {
+	if err := client.checkAccess(directory, permission.Read); err != nil {
+		return newPathError("readdir", path, err)
+	}
+	entries, err := client.listDirectory(ctx, directory.ID)
+	err = newPathError("readdir", path, err)
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRemovals)
 	for _, entry := range entries {
-		if child := directory + "/" + entry.Name(); entry.IsDir() {
-			err = cmp.Or(err, client.RemoveAll(ctx, child))
+		removeChild := func() error {
+			return client.removeTree(ctx, path+"/"+entry.Name(), func() (location, error) { return client.resolvePathFrom(ctx, directory.ID, entry.Name(), changeLast) })
+		}
+		if entry.IsDir() {
+			err = cmp.Or(err, removeChild())
 		} else {
-			group.Go(func() error { return client.RemoveAll(ctx, child) })
+			group.Go(removeChild)
 		}
 	}
 	return cmp.Or(err, group.Wait())

@@ -69,22 +69,27 @@ func (client *Client) checkNameChange(found location) error {
 
 // resolvePath walks path. Only its last component may be missing.
 func (client *Client) resolvePath(ctx context.Context, path string, follows symlinkPolicy) (location, error) {
-	found, err := client.walkPath(ctx, path, follows)
+	return client.resolvePathFrom(ctx, fragment.RootID, path, follows)
+}
+
+// resolvePathFrom is resolvePath with the directory rootID as the root.
+func (client *Client) resolvePathFrom(ctx context.Context, rootID uint64, path string, follows symlinkPolicy) (location, error) {
+	found, err := client.walkPath(ctx, rootID, path, follows)
 	if err == nil && found.inode.IsPathOnly {
 		found.inode, err = client.volume.GetAttributes(ctx, found.inode.ID)
 	}
 	return found, err
 }
 
-// walkPath is resolvePath, except that the times of directories may be outdated.
-func (client *Client) walkPath(ctx context.Context, path string, follows symlinkPolicy) (found location, err error) {
+// walkPath is resolvePathFrom, except that the times of directories may be outdated.
+func (client *Client) walkPath(ctx context.Context, rootID uint64, path string, follows symlinkPolicy) (found location, err error) {
 	if client.optionsErr != nil {
 		return found, client.optionsErr
 	}
 	if path == "" {
 		return found, syscall.ENOENT
 	}
-	root, err := client.volume.GetPermissions(ctx, fragment.RootID)
+	root, err := client.volume.GetPermissions(ctx, rootID)
 	ancestors := append(make([]volume.Attributes, 0, 16), root)
 	for symlinkCount := 0; err == nil; {
 		directory := ancestors[len(ancestors)-1]

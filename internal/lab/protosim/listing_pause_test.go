@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -78,5 +79,26 @@ func TestContinuousListingsDoNotStarveWriters(t *testing.T) {
 			sim.reportViolation("saveCount = %d beside the listings, expected at least a third of %d", busy.saveCount, undisturbedCount)
 		}
 		busy.isStopped = true
+	})
+}
+
+func TestListingDoesNotFenceTheWriterOfASibling(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
+		writer, reader := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+		directory, _ := writer.createPopulated("directory")
+		var log, frame uint64
+		writer.runTask(func() {
+			log, frame = writer.createFragment(subject{directory, "log"}, syscall.S_IFREG), writer.createFragment(subject{directory, "frame"}, syscall.S_IFREG)
+			writer.acquireWriteLease(log, false)
+		})
+		writer.isPaused = true
+		sim.runFor(2 * time.Second)
+		reader.runTask(func() {
+			reader.callShard(&pb.Message{Fragment: frame, Body: &pb.Message_Read{Read: &pb.Read{ListedDirectory: directory}}})
+		})
+		sim.runFor(4 * lease.Duration)
+		sim.requireWriter(log, writer)
+		writer.resumeProcess()
 	})
 }

@@ -38,7 +38,7 @@ func (volume *Volume) bufferAttributes(ctx context.Context, caller *pb.Credentia
 		next.inode.Slices = content.Slices
 		next.inode.DataVersion++
 	}
-	next.create.TimeNs = clock.GetWallTime().UnixNano()
+	next.create.TimeNs = max(next.create.TimeNs, clock.GetWallTime().UnixNano())
 	inode := next.inode
 	state.AssignAttributes(caller, inode, change, next.create.TimeNs)
 	next.create.Attributes = &pb.SetAttributes{Mode: &inode.Mode, Uid: &inode.Uid, Gid: &inode.Gid, AtimeNs: &inode.AtimeNs, MtimeNs: &inode.MtimeNs}

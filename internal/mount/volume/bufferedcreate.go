@@ -207,7 +207,11 @@ func (writer *directoryWriter) addPending(pending *pendingCreate, flags int) (*H
 	if state.IsOrphan(directory.Inode) || state.CheckPermission(volume.getEffectiveCaller(pending.caller), directory.Inode, addition) != nil {
 		return nil, 0
 	}
-	writer.lastUse, writer.lastCreateNs = clock.Now(), clock.GetWallTime().UnixNano()
+	now := clock.GetWallTime()
+	if now.Add(-time.Microsecond).UnixNano() < max(directory.Inode.CtimeNs, writer.lastCreateNs) {
+		return nil, 0 // This clock would not advance the directory's times, which only an unbuffered create always does.
+	}
+	writer.lastUse, writer.lastCreateNs = clock.Now(), now.UnixNano()
 	create.File, create.DirectoryFence, create.TimeNs = writer.takeFileIDLocked(), writer.Fence, writer.lastCreateNs
 	pending.inode = predictInode(create, pending.caller, directory.Inode)
 

@@ -158,7 +158,7 @@ func (server *readServer) findBusyFragment(directory uint64, holder lease.Holder
 	for _, id := range ids {
 		writer := server.view.GetHeader(id).GetWriter()
 		if writer != nil && (recallsFiles || id == directory) {
-			server.fencer.startWatch(getReleaseKey(id, writer))
+			server.fencer.startOptionalWatch(getReleaseKey(id, writer)) // No call has requested id, so a silent writer keeps it.
 		}
 		if writer != nil || server.grantor.isFrozen(id) {
 			busy = id
