@@ -244,7 +244,7 @@ func (writer *fileWriter) prepareChange(ctx context.Context, handle *Handle, isL
 	if err == nil && writer.Fence == 0 {
 		err = writer.acquireFileLease(ctx, handle.caller, &pb.AcquireWrite{IsStreaming: writer.runLength > 1, IsOptional: isLeaseOptional}, lockLossCount)
 	}
-	if errors.Is(err, errLockLost) && handle.getLockFailure() == nil {
+	if errors.Is(err, errLockLost) && handle.getFailure() == nil {
 		return writer.prepareChange(ctx, handle, isLeaseOptional) // The lost locks were those of other handles.
 	}
 	return err

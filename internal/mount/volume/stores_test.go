@@ -79,6 +79,10 @@ func TestStoresFailAfterALostLockOfAnotherHandle(t *testing.T) {
 	requireErrno(t, mapper.ApplyPatches(ctx, store), syscall.EIO)
 	near.requireContent(file, []byte("new"))
 	requireErrno(t, later.ApplyPatches(ctx, store), 0)
+	mapper.ReportLostStores(errLockLost)
+	requireErrno(t, mapper.Write(ctx, []byte("x"), 0), syscall.EIO)
+	requireErrno(t, mapper.ApplyPatches(ctx, store), syscall.EIO)
+	requireErrno(t, mapper.Sync(ctx), syscall.EIO)
 }
 
 func TestChangesOfContentClearPrivilegesThatAnotherMountHasSet(t *testing.T) {
