@@ -20,3 +20,10 @@ directory's owner before it gets its name. A plain `unseal` inherits the hold of
 **Cost.** `restore` inspects and lists each directory that both trees have, and waits for the moves if it runs at another site. `unseal` inspects its parent.
 
 **Test.** `TestUnsealedAndRestoredTreesInheritHolds` and `operator/restore_ignores_hold` (Linux 7.3.0-fc-v892).
+
+## Open: `unseal` at another site
+
+**Attempt, undone.** After publishing the tree, `unseal` read its parent's hold again and ran `hold` on the tree. That also covers a `hold` that overlaps it. The script passed with `--remote-unseal`.
+
+But a tree is unsealed in order to be written. When a program at the unsealing site began to append as soon as it could, `unseal` took 60.5 s and failed with `EBUSY` ([615](bug-615-unused-write-lease.md)), although it had taken effect,
+and the tree was not held. Moving the draft before its publication would avoid that, and was not built. Nothing was tried for a `restore` that overlaps a `hold`, and no script shows that case.

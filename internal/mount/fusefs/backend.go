@@ -55,6 +55,7 @@ type Handle interface {
 	Release(ctx context.Context) error
 	SetLock(ctx context.Context, lock *pb.Lock, wait bool) error
 	CheckLockOwner(owner uint64) error
+	RecordLockThread(thread uint32)
 	FindConflictingLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error)
 }
 

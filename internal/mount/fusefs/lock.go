@@ -94,6 +94,12 @@ func (fs *fileSystem) checkLockOwner(request request) error {
 		if input, _ := fusedev.ParseInput[fuse.WriteIn](request.Request); input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 			return fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner)
 		}
+	case fusedev.OpFsync:
+		input, _ := fusedev.ParseInput[fuse.FsyncIn](request.Request)
+		fs.getHandle(input.Fh).RecordLockThread(request.Pid)
+	case fusedev.OpFallocate:
+		input, _ := fusedev.ParseInput[fuse.FallocateIn](request.Request)
+		fs.getHandle(input.Fh).RecordLockThread(request.Pid)
 	case fusedev.OpSetattr:
 		const truncation = fuse.FATTR_FH | fuse.FATTR_SIZE
 		if input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request); input.Valid&truncation == truncation {

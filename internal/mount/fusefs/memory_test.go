@@ -339,6 +339,8 @@ func (*memoryFile) BindTruncation(ctx context.Context) context.Context { return 
 
 func (*memoryFile) CheckLockOwner(uint64) error { return nil }
 
+func (*memoryFile) RecordLockThread(uint32) {}
+
 // SetLock behaves as if another mount held the lock.
 func (*memoryFile) SetLock(ctx context.Context, _ *pb.Lock, wait bool) error {
 	if !wait {

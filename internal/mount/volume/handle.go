@@ -38,8 +38,9 @@ type Handle struct {
 	number uint64
 	// lockLoss is set for good once a lock that the handle relies on is lost. lockLossCount is the
 	// number of the file's losses that preceded the open.
-	lockLoss      atomic.Pointer[lockLoss]
-	lockLossCount uint64
+	lockLoss         atomic.Pointer[lockLoss]
+	lockLossCount    uint64
+	hasRequestedLock atomic.Bool
 }
 
 func isWritable(flags int) bool { return flags&syscall.O_ACCMODE != syscall.O_RDONLY }
@@ -183,6 +184,7 @@ func (handle *Handle) Sync(ctx context.Context) error {
 	}
 	if err == nil {
 		handle.state.hasRefusedStores.Store(false)
+		err = handle.verifyLocks()
 	}
 	if !session.IsOutcomeUnknown(err) && handle.volume.lostWrites.reportLoss(handle.state.id, handle.openedAt) {
 		err = cmp.Or(err, errLostAfterClose)
@@ -225,8 +227,12 @@ func (handle *Handle) saveWrites() error {
 // fcntl(2) locks of owner on the file. The handle stays usable.
 func (handle *Handle) Flush(_ context.Context, owner uint64) error {
 	err := handle.saveWrites()
+	_ = handle.CheckLockOwner(owner) // The handle keeps the failure.
 	// A failed unlock is repeated in the background, and says nothing about the writes.
-	_ = handle.volume.releaseLocks(handle.state, func(held lockOwner, _ *Handle) bool { return held == lockOwner{id: owner} })
+	unlockErr := handle.volume.releaseLocks(handle.state, func(held lockOwner, _ *Handle) bool { return held == lockOwner{id: owner} })
+	if err == nil && unlockErr == nil { // No call waits for a second refusal.
+		_ = handle.verifyLocks() // Only the Release ends its other locks, and no application gets that result.
+	}
 	handle.state.forgetLostOwner(owner)
 	return cmp.Or(err, handle.getLockFailure())
 }

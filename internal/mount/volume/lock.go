@@ -59,6 +59,7 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 	if err := handle.volume.commitCreates(handle.state.id); err != nil {
 		return err
 	}
+	handle.hasRequestedLock.Store(true)
 	table := handle.state.getLockTable()
 	defer table.waitForMandatoryAccesses()
 	if !wait {
@@ -142,6 +143,9 @@ func (handle *Handle) attemptLock(lock *pb.Lock, isBlocking, mayQueue bool) erro
 	}
 	if lock.Type == pb.LockType_LOCK_TYPE_UNLOCK {
 		var err error
+		if !lock.IsFlock {
+			_ = handle.CheckLockOwner(lock.Owner) // The handle keeps the failure.
+		}
 		if mayHold {
 			err = handle.volume.sendLock(handle.state, lock, holder, false)
 		}

@@ -38,8 +38,10 @@ func TestLostLockFailsEveryCallOnItsHandlesOnly(t *testing.T) {
 		"convert": func(handle, _ *Handle) error {
 			return handle.SetLock(ctx, newByteLock(owner, 0, pb.LockType_LOCK_TYPE_SHARED), true)
 		},
-		"unlock": func(handle, _ *Handle) error { return handle.SetLock(ctx, newUnlock(lockOwner{id: owner}), false) },
-		"close":  func(handle, _ *Handle) error { return handle.Flush(ctx, owner) },
+		"unlock":                   func(handle, _ *Handle) error { return handle.SetLock(ctx, newUnlock(lockOwner{id: owner}), false) },
+		"close":                    func(handle, _ *Handle) error { return handle.Flush(ctx, owner) },
+		"sync":                     func(handle, _ *Handle) error { return handle.Sync(ctx) },
+		"close by another process": func(handle, _ *Handle) error { return handle.Flush(ctx, otherOwner) },
 		"truncate": func(handle, _ *Handle) error {
 			_, err := far.SetAttributes(ctx, nil, handle.GetFile(), &pb.SetAttributes{Size: new(uint64)})
 			return err
