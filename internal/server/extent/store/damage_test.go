@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/base/diskio"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -52,6 +53,27 @@ func TestOpenAddsSequenceSumToOlderFormat(t *testing.T) {
 		requireError(t, errors.Join(readExtent(store, sequence+1), freeExtent(store, sequence+1)), nil)
 	}
 	requireError(t, store.Close(), nil)
+}
+
+func TestOpenQueuesMissingRecordsForRepair(t *testing.T) {
+	for missingCount, changeSegment := range []func(path string, dataEnd int64) error{
+		os.Truncate,
+		func(path string, dataEnd int64) error { return os.Truncate(path, dataEnd-1) },
+		func(path string, _ int64) error { return os.RemoveAll(filepath.Dir(path)) },
+	} {
+		config := newConfig(NewLocalFileSystem(nil), t.TempDir())
+		store := openStore(t, config)
+		requireError(t, errors.Join(putExtent(store, 1), putExtent(store, 2)), nil)
+		last, err := store.GetReplica(block.ID{Mount: 1, Sequence: 2})
+		requireError(t, errors.Join(err, store.Close()), nil)
+		requireError(t, changeSegment(store.getSegmentPath(last.Segment), getDataEnd(last)), nil)
+		store = openStore(t, config)
+		claims, err := store.ScanClaims(ScanRepair, 10)
+		requireError(t, errors.Join(err, store.Close()), nil)
+		if len(claims) != missingCount {
+			t.Errorf("the repair queue has %d extents, expected %d", len(claims), missingCount)
+		}
+	}
 }
 
 func TestScrubFindsDamagedIndex(t *testing.T) {

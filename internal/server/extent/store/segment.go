@@ -33,6 +33,11 @@ func getRecordLength(replica *pb.ExtentReplica) int64 {
 	return alignLength(int64(replica.HeaderLength) + int64(replica.Claim.Extent.Length))
 }
 
+// getDataEnd returns the offset in its segment that follows the last byte of replica.
+func getDataEnd(replica *pb.ExtentReplica) int64 {
+	return replica.RecordOffset + int64(replica.HeaderLength) + int64(replica.Claim.Extent.Length)
+}
+
 func (store *Store) getSegmentDirectory() string {
 	return store.config.FileSystem.PathJoin(store.config.Directory, "segments")
 }
@@ -145,6 +150,31 @@ func (store *Store) sealSegment(segment uint64, length int64) error {
 		// An empty range also makes Reclaim check whether the segment has any replica left.
 		update.addGarbage(segment, ByteRange{length, max(0, fileLength-length)})
 	})
+}
+
+// markMissingRecords marks the replicas as damaged that are beyond the end of a segment, or in an absent one, as after an
+// interrupted copy of the directory. Otherwise they would count as durable until a read or the scrubber reaches them.
+func (store *Store) markMissingRecords(expectedLengths map[uint64]int64) error {
+	shortLengths := map[uint64]int64{}
+	for segment, expectedLength := range expectedLengths {
+		// Any other error is no proof of a loss.
+		if info, err := store.config.FileSystem.Stat(store.getSegmentPath(segment)); errors.Is(err, fs.ErrNotExist) {
+			shortLengths[segment] = 0
+		} else if err == nil && info.Size() < expectedLength {
+			shortLengths[segment] = info.Size()
+		}
+	}
+	if len(shortLengths) == 0 {
+		return nil
+	}
+	var markErr error
+	err := rows.Visit(store.index, rows.MakeKey(prefixReplica), rows.MakeKey(prefixReplica+1), func(_ []byte, replica *pb.ExtentReplica) bool {
+		if length, isShort := shortLengths[replica.Segment]; isShort && getDataEnd(replica) > length {
+			_, markErr = store.markDamaged(replica)
+		}
+		return markErr == nil
+	})
+	return errors.Join(err, markErr)
 }
 
 func (store *Store) replayOpenSegments() error {

@@ -147,7 +147,8 @@ func (store *Store) recoverState() error {
 	if _, err := rows.Get(store.index, []byte{prefixState}, state); err != nil {
 		return err
 	}
-	if err := store.verifyCounters(state); err != nil {
+	segmentLengths, err := store.verifyCounters(state)
+	if err != nil {
 		return err
 	}
 	store.state.Store(state)
@@ -158,25 +159,30 @@ func (store *Store) recoverState() error {
 	if err := store.replayOpenSegments(); err != nil {
 		return err
 	}
+	if err := store.markMissingRecords(segmentLengths); err != nil {
+		return err
+	}
 	return store.SyncIndex()
 }
 
 // verifyCounters compares the rows of the index with state, and sets its SequenceSum if it has none. Pebble takes a damaged
 // record of its MANIFEST for the end of that file, drops the table that it names, and replays later updates on the rest.
-func (store *Store) verifyCounters(state *pb.ExtentStoreState) error {
-	counted := &pb.ExtentStoreState{SequenceSum: new(uint64)}
+// It returns the length that the rows require of each segment.
+func (store *Store) verifyCounters(state *pb.ExtentStoreState) (map[uint64]int64, error) {
+	counted, segmentLengths := &pb.ExtentStoreState{SequenceSum: new(uint64)}, map[uint64]int64{}
 	err := rows.Visit(store.index, rows.MakeKey(prefixReplica), rows.MakeKey(prefixReplica+1), func(_ []byte, replica *pb.ExtentReplica) bool {
 		countReplica(counted, replica, +1)
+		segmentLengths[replica.Segment] = max(segmentLengths[replica.Segment], getDataEnd(replica))
 		return true
 	})
 	if state.SequenceSum == nil {
 		state.SequenceSum = counted.SequenceSum
 	}
 	if err == nil && (counted.ReplicaCount != state.ReplicaCount || counted.DemotedBytes != state.DemotedBytes || *counted.SequenceSum != *state.SequenceSum) {
-		return fmt.Errorf("the MANIFEST in %q has lost updates: the index has %d replicas with sequence sum %d, expected %d with %d: %w",
+		return nil, fmt.Errorf("the MANIFEST in %q has lost updates: the index has %d replicas with sequence sum %d, expected %d with %d: %w",
 			store.getIndexDirectory(), counted.ReplicaCount, *counted.SequenceSum, state.ReplicaCount, *state.SequenceSum, diskio.ErrDamaged)
 	}
-	return err
+	return segmentLengths, err
 }
 
 func (store *Store) getIndexDirectory() string {

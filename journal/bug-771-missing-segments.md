@@ -1,0 +1,13 @@
+# Bug 771: a node without its segment files counted as healthy
+
+**Found by** the independent tester of the operator's tools (a model), as a lead: without `extents/segments` a node started, `status` said `healthy`, and `fsck` failed.
+Doing that to each node in turn, with the documented wait for `healthy` in between, lost the file data.
+
+**Cause.** Status and anti-entropy trust the index. Only a read, or the scrubber after its pause of 10 minutes, compared a row with its segment.
+
+**Fix** (`markMissingRecords` in `extent/store`). `Open` already reads every row. It now also compares each segment's length with the end of its last record, and marks the missing replicas as damaged, as a read would.
+Refusing to start was rejected on paper: the node's other segments may have the only copy of other data. The mark deletes no durable replica, so a file that is put back serves again.
+
+**Cost.** One `stat` per segment at the start, and a second pass over the rows if one is short. A segment of the right length with other content is still left to reads and the scrubber.
+
+**Tests** (Linux 7.3.0-fc-v892): `TestOpenQueuesMissingRecordsForRepair` and `operator/missing_segments_count_as_healthy` failed before. Its `--returned` guards the files that are put back.
