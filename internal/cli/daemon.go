@@ -36,9 +36,13 @@ func (o *daemonOptions) addFlags(command *cobra.Command) {
 	flags.BoolVar(&o.hasJSONLog, "log-json", false, "log one JSON object per line instead of key=value pairs")
 }
 
-// newLogger also handles SIGPIPE, with which a log line would end the process if standard error has lost its reader.
-func (o *daemonOptions) newLogger(command *cobra.Command) *slog.Logger {
+// ignoreBrokenPipes handles SIGPIPE, with which a write would end the process if standard output or error has lost its reader.
+func ignoreBrokenPipes() {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Child processes would inherit signal.Ignore.
+}
+
+func (o *daemonOptions) newLogger(command *cobra.Command) *slog.Logger {
+	ignoreBrokenPipes()
 	options := &slog.HandlerOptions{Level: o.logLevel}
 	if o.hasJSONLog {
 		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
 
@@ -39,7 +40,14 @@ works in a directory ` + stagingPrefix + `* in or beside DIRECTORY, which you mu
 }
 
 func restoreSnapshot(command *cobra.Command, snapshotPath, targetPath string) (err error) {
+	ignoreBrokenPipes()
 	ctx := command.Context()
+	if !signal.Ignored(unix.SIGHUP) { // nohup ignores it.
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, unix.SIGHUP)
+		defer stop() // It follows removeStaging, because both the shell and the kernel send the signal.
+		command.SetContext(ctx)
+	}
 	// parent gets the staging directory. It is the target, unless that is absent.
 	parent, err := os.OpenFile(targetPath, os.O_RDONLY|unix.O_DIRECTORY, 0)
 	isAbsent := errors.Is(err, os.ErrNotExist) && targetPath != ""
