@@ -164,7 +164,8 @@ func TestSiteThatIsNotAdmittedIsNotRecorded(t *testing.T) {
 	restartSite(t, c, parkDisk(restoreBackup))
 	c.GetLink(1, 3).SetDown(false)
 	c.WaitUntil("site 3 has answered", func() bool {
-		return strings.Contains(c.Admin.GetSiteStatus(t.Context(), 1).Suspension, "waiting for site2 to")
+		suspension := c.Admin.GetSiteStatus(t.Context(), 1).Suspension // After a failed request, its error follows the name of site 2.
+		return strings.Contains(suspension, waitingCause) && !strings.Contains(suspension, "site3")
 	})
 	c.SetSiteDown(2, false)
 	requireSuspension(t, c, outdatedCause, time.Second)
