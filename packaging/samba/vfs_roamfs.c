@@ -98,6 +98,7 @@ static int roamfs_openat(vfs_handle_struct *handle, const files_struct *dirfsp, 
 		return descriptor;
 	}
 	descriptor = SMB_VFS_NEXT_OPENAT(handle, dirfsp, name, fsp, how);
+	check_connection(descriptor < 0);
 	check_listing(descriptor < 0, name->base_name);
 	check_parent_lookup(descriptor < 0, flags, name->base_name);
 	/* To restart a listing, smbd opens the directory of a client's handle again by its path, which may name another by now. */
@@ -130,6 +131,7 @@ static int roamfs_stat(vfs_handle_struct *handle, struct smb_filename *name)
 {
 	int result = SMB_VFS_NEXT_STAT(handle, name);
 
+	check_connection(result != 0);
 	check_listing(result != 0, name->base_name);
 	/* After a failed restart of its listing, a client's handle has only its path. */
 	if (result == 0 && name->fsp != NULL && name->fsp->fsp_flags.is_fsa && name->fsp->fsp_name == name &&
@@ -206,6 +208,10 @@ static int roamfs_chdir(vfs_handle_struct *handle, const struct smb_filename *na
 {
 	int result = SMB_VFS_NEXT_CHDIR(handle, name);
 
+	check_connection(result != 0);
+	if (result == 0 && strcmp(name->base_name, handle->conn->connectpath) == 0) {
+		check_share_root(handle);
+	}
 	check_listing(result != 0, name->base_name);
 	return result;
 }
@@ -458,6 +464,7 @@ static NTSTATUS roamfs_create_file(vfs_handle_struct *handle, struct smb_request
 
 static struct vfs_fn_pointers roamfs_functions = {
 	.fdopendir_fn = roamfs_fdopendir,
+	.connect_fn = roamfs_connect,
 	.close_fn = roamfs_close,
 	.readdir_fn = roamfs_readdir,
 	.rewind_dir_fn = roamfs_rewinddir,

@@ -42,6 +42,11 @@ void finish_link_deletion(vfs_handle_struct *handle, files_struct *fsp);
 bool is_refusal(int error);
 void keep_valid(SMB_STRUCT_STAT *attributes);
 
+/* connection.c */
+int roamfs_connect(vfs_handle_struct *handle, const char *service, const char *user);
+void check_connection(bool has_failed);
+void check_share_root(vfs_handle_struct *handle);
+
 /* listing.c */
 void check_listing(bool has_failed, const char *path);
 int take_entry_descriptor(const files_struct *directory, const char *name);

@@ -19,6 +19,7 @@ type Backend interface {
 	InspectAttributes(ctx context.Context, id uint64) (volume.Attributes, error)
 	GetLinks(ctx context.Context, id uint64) (map[volume.Name]bool, error)
 	GetCachedAttributes(id uint64) (volume.Attributes, bool)
+	GetLossTime(file uint64) clock.Instant
 	SetAttributes(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetAttributes) (volume.Attributes, error)
 	Create(ctx context.Context, caller *pb.Credentials, directory uint64, name string, mode uint32, flags int) (volume.Entry, Handle, error)
 	Open(ctx context.Context, caller *pb.Credentials, file uint64, flags int) (Handle, volume.Attributes, error)

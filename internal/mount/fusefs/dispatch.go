@@ -167,6 +167,7 @@ func (fs *fileSystem) recordRefusal(request request) {
 	fs.recordListingRefusal(request)
 	if request.Opcode == fusedev.OpLookup || request.Opcode == fusedev.OpGetattr {
 		fs.journals.recordRefusal(request)
+		fs.recordRecoveryRefusal(request)
 	}
 }
 

@@ -40,15 +40,19 @@ func (fs *fileSystem) isForeignJournalCheck(request request) bool {
 	} else if !superJournalPattern.MatchString(name) {
 		return false
 	}
-	major, minor := fs.device.GetNumber()
 	for descriptor, path := range thread.IterateDescriptors {
-		if isCounterpart(filepath.Base(path)) {
-			if status, err := thread.StatDescriptor(descriptor); err == nil && (int(status.Dev_major) != major || int(status.Dev_minor) != minor) {
-				return true
-			}
+		if isCounterpart(filepath.Base(path)) && fs.isForeignDescriptor(thread, descriptor) {
+			return true
 		}
 	}
 	return false
+}
+
+// isForeignDescriptor reports whether the descriptor of thread is in another file system.
+func (fs *fileSystem) isForeignDescriptor(thread procfs.Thread, descriptor uint32) bool {
+	major, minor := fs.device.GetNumber()
+	status, err := thread.StatDescriptor(descriptor)
+	return err == nil && (int(status.Dev_major) != major || int(status.Dev_minor) != minor)
 }
 
 // awaitJournalCheck follows the refusal of serve. A waiting LOOKUP would block other processes in its directory. So the first

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"errors"
 	"maps"
 	"path/filepath"
 	"regexp"
@@ -48,10 +49,16 @@ func parseGitCommand(arguments []string) string {
 
 // isInRefListing reports whether the caller has a directory of refs open, or may be opening one. The read of a single ref begins with a stat.
 func (fs *fileSystem) isInRefListing(request request) bool {
+	const maxSleepWaitCount = 10
 	thread := procfs.Thread(request.Pid)
 	for _, path := range thread.IterateDescriptors {
 		if refsPathPattern.MatchString(path) && !strings.HasSuffix(path, ".lock") {
 			return true
+		}
+	}
+	for range maxSleepWaitCount { // On a busy machine, one wait can end before the thread sleeps.
+		if _, err := thread.ReadSystemCall(); !errors.Is(err, procfs.ErrNoSystemCall) {
+			break
 		}
 	}
 	path := readFirstPath(thread)

@@ -3,13 +3,18 @@ package fusefs
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -42,11 +47,16 @@ type sharedLock struct {
 	handle          Handle
 	owner           uint64
 	thread, process uint32
-	eventNumber     uint64
+	// eventNumber is that of the lock, or of the repetition by recoveringThread. Only later refusals count.
+	eventNumber atomic.Uint64
+	// firstLockTime is since when the database has had a lock of any owner.
+	firstLockTime clock.Instant
 	// isVerified states that a thread has used the database without a refusal. No writer can leave a journal until the unlock.
 	isVerified atomic.Bool
 	// isJournalKnown states that a LOOKUP of the journal has succeeded under the lock.
 	isJournalKnown atomic.Bool
+	// recoveringThread is the one whose stat of the journal was refused under the exclusive lock, until it has repeated that, or 0.
+	recoveringThread atomic.Uint32
 	// upgradeNumber is the event of the latest upgrade to an exclusive lock, or 0. It requires journalChecks.mutex.
 	upgradeNumber uint64
 	// isUnlocked states that the record only protects the journals. It requires journalChecks.mutex.
@@ -70,12 +80,51 @@ func (lock *sharedLock) recordUse(thread uint32) {
 }
 
 // recordJournalLookup takes each LOOKUP that has succeeded.
-func (fs *fileSystem) recordJournalLookup(name kernelcache.Name) {
+func (fs *fileSystem) recordJournalLookup(thread uint32, name kernelcache.Name) {
 	if isJournalName(name.Name) {
 		for _, lock := range fs.listProtectingLocks(name) {
 			lock.isJournalKnown.Store(true)
+			if thread != 0 && lock.recoveringThread.CompareAndSwap(thread, 0) {
+				lock.eventNumber.Store(fs.journals.eventCount.Add(1))
+			}
 		}
 	}
+}
+
+// recordRecoveryRefusal takes a LOOKUP or GETATTR that is refused. A recovery repeats its stat of the journal under the exclusive
+// lock. With locking_mode = EXCLUSIVE, no downgrade follows, at which addLock would begin the check again.
+func (fs *fileSystem) recordRecoveryRefusal(request request) {
+	if !fs.journals.isRefusedUnderLock(request.Pid) {
+		return
+	}
+	journal := readFirstBaseName(procfs.Thread(request.Pid))
+	if names := fs.cache.ListDentries(request.NodeId); journal == "." && request.Opcode == fusedev.OpLookup {
+		_, name, _ := parseName[fuse.InHeader](request)
+		journal = name.Name
+	} else if journal == "." && len(names) > 0 {
+		journal = names[0].Name
+	}
+	for _, database := range fs.resetUpgradedLocks(request.Pid, journal) {
+		fs.cache.ExpireAttributes(database)
+	}
+}
+
+// resetUpgradedLocks makes the exclusive locks of the process of thread unverified whose journal has the name journal. It returns their files.
+func (fs *fileSystem) resetUpgradedLocks(thread uint32, journal string) (databases []uint64) {
+	isDatabase := func(name kernelcache.Name) bool { return name.Name+"-journal" == journal }
+	fs.journals.mutex.RLock()
+	defer fs.journals.mutex.RUnlock()
+	for file, owners := range fs.journals.locks {
+		for _, lock := range owners {
+			if lock.upgradeNumber != 0 && slices.ContainsFunc(fs.cache.ListDentries(file), isDatabase) && lock.isHeldBy(thread) {
+				lock.recoveringThread.Store(thread)
+				lock.isJournalKnown.Store(false)
+				lock.isVerified.Store(false)
+				databases = append(databases, file)
+			}
+		}
+	}
+	return databases
 }
 
 func newJournalChecks() *journalChecks {
@@ -131,10 +180,20 @@ func (checks *journalChecks) addLock(source lockSource, lock *pb.Lock) bool {
 		held.isVerified.Store(false)
 		return true
 	}
-	checks.locks[source.file][lock.Owner] = &sharedLock{
-		handle: source.handle, owner: lock.Owner, thread: source.thread, process: lock.Pid, eventNumber: checks.eventCount.Add(1),
+	firstLockTime := clock.Now()
+	for _, other := range checks.locks[source.file] {
+		firstLockTime = other.firstLockTime
 	}
+	added := &sharedLock{handle: source.handle, owner: lock.Owner, thread: source.thread, process: lock.Pid, firstLockTime: firstLockTime}
+	added.eventNumber.Store(checks.eventCount.Add(1))
+	checks.locks[source.file][lock.Owner] = added
 	return true
+}
+
+func (checks *journalChecks) listLocks(file uint64) []*sharedLock {
+	checks.mutex.RLock()
+	defer checks.mutex.RUnlock()
+	return slices.Collect(maps.Values(checks.locks[file]))
 }
 
 func (checks *journalChecks) hasLock(file, owner uint64) bool {
@@ -199,7 +258,7 @@ func (checks *journalChecks) mayCacheAttributes(file uint64) bool {
 
 func (checks *journalChecks) isRefusedSince(thread uint32, lock *sharedLock) bool {
 	refusal, _ := checks.refusals.Peek(thread)
-	return refusal > lock.eventNumber
+	return refusal > lock.eventNumber.Load()
 }
 
 // checkRead takes a READ of the process with the lock owner ID owner.

@@ -109,3 +109,27 @@ func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
 		}
 	}
 }
+
+func (daemon *Daemon) RefuseJournal(name string, _ *bool) error {
+	daemon.backend.refusedJournal.Store(&name)
+	return nil
+}
+
+func TestSQLiteReadFailsAfterRefusalInExclusiveMode(t *testing.T) {
+	mount := startMount(t)
+	mount.addFile("database", "header")
+	database := mount.openFile("database", os.O_RDWR|databaseFlag)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	setDatabaseLock(t, database, unix.F_SETLK, unix.F_WRLCK)
+	for _, step := range []struct {
+		refused, name string
+		expected      error
+	}{{"", "database", nil}, {"", refusedName, nil}, {"database-journal", "database-journal", syscall.EHOSTUNREACH}, {"", "database-journal", nil}} {
+		mount.callDaemon("RefuseJournal", step.refused)
+		_, _ = os.Stat(mount.getPath(step.name))
+		if _, err := database.Stat(); !errors.Is(err, step.expected) {
+			t.Errorf("fstat after the step %+v returned %v", step, err)
+		}
+	}
+}

@@ -21,18 +21,36 @@ import (
 
 var journalSuffixes = []string{"-journal", "-wal"}
 
+// getDatabaseName returns the database of which name may be the journal or the log, or "".
+func getDatabaseName(name string) string {
+	for _, suffix := range journalSuffixes {
+		if database, isJournal := strings.CutSuffix(name, suffix); isJournal {
+			return database
+		}
+	}
+	return ""
+}
+
 // requireDatabaseLocks returns the context for a change of the file with names. isCaller selects the locks of the process that makes it.
 func (fs *fileSystem) requireDatabaseLocks(ctx context.Context, names []kernelcache.Name, isCaller func(*sharedLock) bool) context.Context {
 	var locks []*sharedLock
+	var checks []func() error
 	for _, name := range names {
 		locks = append(locks, fs.listProtectingLocks(name)...)
+		checks = append(checks, fs.listLogChecks(name, isCaller)...)
 	}
-	if locks = slices.DeleteFunc(locks, func(lock *sharedLock) bool { return !isCaller(lock) }); len(locks) == 0 {
+	for _, lock := range slices.DeleteFunc(locks, func(lock *sharedLock) bool { return !isCaller(lock) }) {
+		checks = append(checks, func() error {
+			_, _, err := lock.handle.Read(uninterruptible, nil, 0) // No read succeeds after the loss of a lock.
+			return err
+		})
+	}
+	if len(checks) == 0 {
 		return ctx
 	}
 	return volume.WithPrecondition(ctx, func() error {
-		for _, lock := range locks {
-			if _, _, err := lock.handle.Read(uninterruptible, nil, 0); err != nil { // No read succeeds after the loss of a lock.
+		for _, check := range checks {
+			if err := check(); err != nil {
 				return err
 			}
 		}
@@ -65,10 +83,8 @@ func (request request) holdsLock(lock *sharedLock) bool { return lock.isHeldBy(r
 // listProtectingLocks returns the locks on the databases of which name may be a journal.
 func (fs *fileSystem) listProtectingLocks(name kernelcache.Name) (locks []*sharedLock) {
 	var database uint64
-	for _, suffix := range journalSuffixes {
-		if prefix, isJournal := strings.CutSuffix(name.Name, suffix); isJournal {
-			database = fs.cache.GetDentryNodeID(kernelcache.Name{DirectoryNodeID: name.DirectoryNodeID, Name: prefix})
-		}
+	if databaseName := getDatabaseName(name.Name); databaseName != "" {
+		database = fs.cache.GetDentryNodeID(kernelcache.Name{DirectoryNodeID: name.DirectoryNodeID, Name: databaseName})
 	}
 	if database == 0 && !superJournalPattern.MatchString(name.Name) {
 		return nil

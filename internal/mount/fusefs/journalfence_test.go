@@ -1,11 +1,62 @@
 package fusefs
 
 import (
+	"errors"
 	"os"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 )
+
+func setDatabaseLock(t *testing.T, database *os.File, command int, lockType int16) {
+	t.Helper()
+	checkError(t, unix.FcntlFlock(database.Fd(), command, &unix.Flock_t{Type: lockType, Start: sqliteSharedStart, Len: 510}))
+}
+
+func (backend *memoryBackend) GetLossTime(file uint64) clock.Instant {
+	value, _ := backend.lossTimes.Load(file)
+	lossTime, _ := value.(clock.Instant)
+	return lossTime
+}
+
+func (daemon *Daemon) RecordLoss(name string, _ *bool) error {
+	daemon.backend.mutex.Lock()
+	defer daemon.backend.mutex.Unlock()
+	daemon.backend.lossTimes.Store(daemon.backend.names[name], clock.Now())
+	return nil
+}
+
+func TestSQLiteCannotWriteAfterLossInLog(t *testing.T) {
+	for _, lostName := range []string{"database-wal", "database-shm"} {
+		mount, files := startMount(t), map[string]*os.File{}
+		for _, name := range []string{"database", "database-wal", "database-shm"} {
+			mount.addFile(name, "header")
+			files[name] = mount.openFile(name, os.O_RDWR|databaseFlag)
+		}
+		expectWrites := func(stage string, expected error) {
+			for _, name := range []string{"database", "database-wal"} {
+				if _, err := files[name].WriteAt([]byte("h"), 0); !errors.Is(err, expected) {
+					t.Errorf("write of %s %s in %s returned %v, expected %v", name, stage, lostName, err, expected)
+				}
+			}
+		}
+		first, second := files["database"], mount.openFile("database", os.O_RDWR|databaseFlag)
+		setDatabaseLock(t, first, unix.F_OFD_SETLK, unix.F_RDLCK)
+		expectWrites("before the loss", nil)
+		mount.callDaemon("RecordLoss", lostName)
+		setDatabaseLock(t, second, unix.F_OFD_SETLK, unix.F_RDLCK)
+		setDatabaseLock(t, first, unix.F_OFD_SETLK, unix.F_UNLCK)
+		expectWrites("by a later connection after the loss", syscall.EIO)
+		for _, file := range []*os.File{first, second} {
+			checkError(t, unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
+		}
+		setDatabaseLock(t, second, unix.F_OFD_SETLK, unix.F_RDLCK)
+		expectWrites("by a sole connection after the loss", nil)
+	}
+}
 
 func TestStatUnderExclusiveLockChangesSuperJournal(t *testing.T) {
 	const superJournal = "database-mj0A1B2C93D"
@@ -14,7 +65,7 @@ func TestStatUnderExclusiveLockChangesSuperJournal(t *testing.T) {
 	mount.addFile(superJournal, "names")
 	database := mount.openFile("database", os.O_RDWR|databaseFlag)
 	for _, lockType := range []int16{unix.F_RDLCK, unix.F_WRLCK, unix.F_UNLCK} {
-		checkError(t, unix.FcntlFlock(database.Fd(), unix.F_SETLK, &unix.Flock_t{Type: lockType, Start: sqliteSharedStart, Len: 510}))
+		setDatabaseLock(t, database, unix.F_SETLK, lockType)
 		mount.getSize(superJournal)
 		if actual, expected := mount.takeCounts().AttributeChanges != 0, lockType == unix.F_WRLCK; actual != expected {
 			t.Errorf("stat under lock type %d has changed the super-journal: %t, expected %t", lockType, actual, expected)

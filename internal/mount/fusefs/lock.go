@@ -88,7 +88,9 @@ func (fs *fileSystem) checkLockOwner(request request) error {
 			return cmp.Or(fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner), fs.journals.checkRead(request, input.LockOwner))
 		}
 	case fusedev.OpUnlink:
-		return fs.checkJournalRemoval(request)
+		return cmp.Or(fs.checkFormerMount(request), fs.checkJournalRemoval(request))
+	case fusedev.OpOpen, fusedev.OpCreate:
+		return fs.checkFormerMount(request)
 	case fusedev.OpWrite:
 		fs.journals.clearRefusal(request.Pid)
 		if input, _ := fusedev.ParseInput[fuse.WriteIn](request.Request); input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {

@@ -49,7 +49,7 @@ func (fs *fileSystem) lookUpName(request request) error {
 		return err
 	}
 	lookup.Finish(entry.Attributes.ID)
-	fs.recordJournalLookup(kernelName)
+	fs.recordJournalLookup(request.Pid, kernelName)
 	output := fusedev.NewOutput[fuse.EntryOut](request.Request)
 	if entry.Attributes.ID != 0 {
 		fs.cache.AdmitWalk(&entry.Attributes, fs.backend.ListDirectory)

@@ -31,6 +31,9 @@ type memoryBackend struct {
 	leaseExtension         time.Duration
 	syncCount, demandCount atomic.Int64
 	attributeChangeCount   atomic.Int64
+	refusedJournal         atomic.Pointer[string]
+	// lossTimes maps a file to the result of GetLossTime.
+	lossTimes sync.Map
 	// turn orders remote changes and AcquireReadLease.
 	turn                 sync.Mutex
 	overtakingAppend     atomic.Pointer[[]byte]
@@ -149,7 +152,7 @@ func (backend *memoryBackend) changeRemotely(id uint64, isExpired bool, change f
 const refusedName = "refused"
 
 func (backend *memoryBackend) Lookup(_ context.Context, directory uint64, name string) (volume.Entry, error) {
-	if name == refusedName {
+	if refused := backend.refusedJournal.Load(); name == refusedName || refused != nil && name == *refused {
 		return volume.Entry{}, syscall.EHOSTUNREACH
 	}
 	backend.mutex.Lock()

@@ -293,6 +293,7 @@ func (writer *fileWriter) resetBuffer() {
 // discardBuffer loses the unsaved writes, and reports that to the handles that made them and to the Sync of the others.
 func (writer *fileWriter) discardBuffer(cause error) {
 	if cause != nil && len(writer.unsavedHandles) > 0 {
+		writer.state.recordLossTime()
 		writer.volume.writeLosses.recordLoss(writer.state.id, cause)
 	}
 	for handle := range writer.unsavedHandles {

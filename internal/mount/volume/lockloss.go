@@ -128,6 +128,7 @@ func (volume *Volume) failDependentsLocked(file *inodeState) {
 		}
 	}
 	if len(confirmed.dependents) > 0 {
+		file.recordLossTime()
 		volume.logger.Error("lost the locks on a file, because its owner fenced this mount", "path", volume.session.FormatPath(file.id))
 	}
 	clear(confirmed.dependents)

@@ -3,6 +3,8 @@ package volume
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 )
 
 const (
@@ -38,11 +40,20 @@ type inodeState struct {
 	storeLoss atomic.Pointer[storeLoss]
 	// reportedLoss is the latest loss that a Sync has reported, or nil.
 	reportedLoss *writeLoss
+	// lossTime is the clock.Instant of the latest loss of writes, stores or locks, or 0.
+	lossTime atomic.Int64
 
 	// Each of these is set at most once.
 	fileWriter      atomic.Pointer[fileWriter]
 	directoryWriter atomic.Pointer[directoryWriter]
 	locks           atomic.Pointer[lockTable]
+}
+
+func (file *inodeState) recordLossTime() { file.lossTime.Store(int64(clock.Now())) }
+
+// GetLossTime returns when this mount last learned of a loss of its writes, stores or locks on file, or 0. It forgets that when the file is closed.
+func (volume *Volume) GetLossTime(file uint64) clock.Instant {
+	return clock.Instant(volume.states.findState(file).lossTime.Load())
 }
 
 // loadOrCreate returns the value of slot, which it first sets to the result of create if it is nil.

@@ -106,6 +106,7 @@ func (volume *Volume) recordStoreLoss(state *inodeState, cause error, lastHandle
 		cause = fmt.Errorf("%w: %w", syscall.EIO, cause)
 	}
 	loss := &storeLoss{cause, lastHandle}
+	state.recordLossTime()
 	volume.writeLosses.recordLoss(state.id, cause)
 	for {
 		previous := state.storeLoss.Load()

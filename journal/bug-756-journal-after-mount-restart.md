@@ -1,0 +1,15 @@
+# Bug 756, in part: an SQLite connection that outlived its mount undid a later commit
+
+**Found by** the independent tester of the clients (a model), with a kill or an orderly restart of the mount.
+
+**Cause.** The lock ended with the old mount. SQLite created its journal by path in the new one, which had no record of the lock for the check of [743](bug-743-journal-of-lost-lock.md). The next reader rolled those outdated pages back.
+
+**Fix** (`fusefs/formermount.go`). If a process opens a journal or log for writing, or removes it, without a lock on its database here, the mount lists its descriptors.
+One with the database's name whose `statfs` gives `ENOTCONN` makes the call fail. For a super-journal, any such journal does.
+
+**What remains.** The descriptors of an untraceable caller are unknown, so the same fix fails with `--untraceable`. Its requests are then those of a correct connection that takes no `fcntl` lock,
+as with `nolock=1` or the VFS `unix-dotfile`, or of a restore with `cp`. Refusing each journal without a lock would break those.
+
+**Cost.** One map lookup per open for writing, and a listing of `/proc/PID/fd` for each such name without a lock. Not measured.
+
+**Test** (Linux 7.3.0-fc-v892): `clients/sqlite_undoes_commit_after_mount_restart`, also with `--sigterm` and `--immediate`. `--untraceable` is an expected failure.

@@ -1,0 +1,68 @@
+/*
+ * Restarts of the mount. smbd keeps its working directory, so a session would stay in the former mount, or in the
+ * local directory below it. Clients reconnect after a disconnection.
+ *
+ * SPDX-License-Identifier: GPL-3.0-or-later
+ */
+#include "vfs_roamfs.h"
+
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+/* get_device sends no request to the mount of the directory descriptor. It returns 0 after an error. */
+static dev_t get_device(int descriptor)
+{
+	struct statx status;
+
+	return statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) == 0 ? makedev(status.stx_dev_major, status.stx_dev_minor) : 0;
+}
+
+/* roamfs_connect refuses a share that is not on a FUSE mount, and keeps its device in handle->data. */
+int roamfs_connect(vfs_handle_struct *handle, const char *service, const char *user)
+{
+	int descriptor = IS_IPC(handle->conn) ? -1 : open(handle->conn->connectpath, O_PATH);
+	struct statfs statistics;
+	bool is_local;
+
+	if (descriptor >= 0) { /* smbd tests the path itself later. */
+		is_local = fstatfs(descriptor, &statistics) == 0 && statistics.f_type != FUSE_SUPER_MAGIC;
+		handle->data = (void *)(uintptr_t)get_device(descriptor);
+		close(descriptor);
+		if (is_local) {
+			DBG_ERR("%s is not on a roamfs mount\n", handle->conn->connectpath);
+			errno = ENOTCONN;
+			return -1;
+		}
+	}
+	return SMB_VFS_NEXT_CONNECT(handle, service, user);
+}
+
+/* end_connection returns only within the cleanup that its first call has started. */
+static void end_connection(void)
+{
+	static bool is_exiting;
+
+	if (!is_exiting) {
+		is_exiting = true;
+		DBG_ERR("closing the connection, because its roamfs mount has ended\n");
+		exit_server_cleanly("the roamfs mount has ended");
+	}
+}
+
+/* check_connection takes the result of a call with a path. */
+void check_connection(bool has_failed)
+{
+	if (has_failed && errno == ENOTCONN) {
+		end_connection();
+	}
+}
+
+/* check_share_root follows a chdir to the path of the share. */
+void check_share_root(vfs_handle_struct *handle)
+{
+	dev_t expected = (uintptr_t)handle->data, actual = get_device(AT_FDCWD);
+
+	if (expected != 0 && actual != 0 && actual != expected) {
+		end_connection();
+	}
+}
