@@ -19,10 +19,14 @@ After any refusal, `git clean` can remove no file, and `git prune` and `git repa
 | Wait for the heal, or send a signal | The first breaks the limit of 5 s. The second names no cause, and needs the right to send it. |
 | Mark smbd, or all callers outside the PID namespace | A lasting mark would fail nearly every Git command after the heal ([751](bug-751-git-guard-outlasts-heal.md)), and another process could consume a single one. |
 
+**A regression**, found by a developer (a model) who ran the script under load. To list `refs/replace`, nearly each command calls `stat` on all entries of `refs`, so a commit failed without `refs/tags`.
+A faster run had passed, probably because that directory still had a path pin. Such a refusal no longer counts for the everyday commands that need no other listing. `git log` can then omit a decoration.
+The first guess, a race in reading the caller's system call, was wrong.
+
 **What remains.** The mount cannot recognise Git behind Samba or outside its PID namespace, because those requests name no process of their own. If a repository has no `packed-refs`, and its own directory becomes unreachable
 during a listing, no lookup reaches the placeholder. That case follows from Git's source, and was not reproduced.
 
 **Cost.** While one ref is unreachable, each command that lists the refs fails, such as a push or fetch of another branch. One LOOKUP per use of `packed-refs`. After a mount's first refusal, two reads of `/proc` for that, and one per removal. Not measured.
 
 **Tests** (Linux 7.3.0-fc-v892): `TestGitCannotOpenPackedRefsAfterRefusedListing`, `TestGitCleanCannotRemoveAfterRefusal`, `guards/git_prune_check_gaps` and `guards/git_takes_refused_refs_for_absent`,
-whose 11 cases all failed before. With `--container`, it is an expected failure.
+whose first 11 cases all failed before. With `--container`, it is an expected failure.

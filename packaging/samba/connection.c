@@ -57,6 +57,16 @@ void check_connection(bool has_failed)
 	}
 }
 
+/* check_working_directory follows a failed realpath, which gives ENOENT in a detached mount. It keeps errno. */
+void check_working_directory(void)
+{
+	struct stat attributes;
+	int error = errno;
+
+	check_connection(stat(".", &attributes) != 0);
+	errno = error;
+}
+
 /* check_share_root follows a chdir to the path of the share. */
 void check_share_root(vfs_handle_struct *handle)
 {

@@ -228,6 +228,9 @@ static struct smb_filename *roamfs_realpath(vfs_handle_struct *handle, TALLOC_CT
 {
 	struct smb_filename *result = SMB_VFS_NEXT_REALPATH(handle, context, name);
 
+	if (result == NULL && (errno == ENOENT || errno == ENOTCONN)) {
+		check_working_directory();
+	}
 	check_listing(result == NULL, name->base_name);
 	return result;
 }

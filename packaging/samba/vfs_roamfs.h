@@ -45,6 +45,7 @@ void keep_valid(SMB_STRUCT_STAT *attributes);
 /* connection.c */
 int roamfs_connect(vfs_handle_struct *handle, const char *service, const char *user);
 void check_connection(bool has_failed);
+void check_working_directory(void);
 void check_share_root(vfs_handle_struct *handle);
 
 /* listing.c */

@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"errors"
 	"maps"
 	"path/filepath"
 	"regexp"
@@ -27,9 +26,11 @@ var refsPathPattern = regexp.MustCompile(`(^|/)refs(/|$)`)
 var gitValueOptions = []string{"-C", "-c", "--attr-source", "--config-env", "--git-dir", "--namespace", "--shallow-file", "--super-prefix", "--work-tree"}
 
 // readGitCommand returns the Git command that thread runs, such as "push", or "" for another or an unknown program.
-func readGitCommand(thread uint32) string {
+func readGitCommand(thread uint32) string { return parseGitCommand(readArguments(thread)) }
+
+func readArguments(thread uint32) []string {
 	arguments, _ := procfs.Thread(thread).ReadFile("cmdline")
-	return parseGitCommand(strings.Split(arguments, "\x00"))
+	return strings.Split(arguments, "\x00")
 }
 
 func parseGitCommand(arguments []string) string {
@@ -47,21 +48,31 @@ func parseGitCommand(arguments []string) string {
 	return ""
 }
 
+var refSetOptionPattern = regexp.MustCompile(`^--(all|bisect|branches|glob|remotes|stdin|tags)(=|$)`)
+
+// listsOnlyReplaceRefs reports whether a Git command needs no listing but that of refs/replace. For that one, it calls stat(2) on each entry of refs.
+func listsOnlyReplaceRefs(arguments []string) bool {
+	switch parseGitCommand(arguments) {
+	case "add", "blame", "cat-file", "checkout", "commit", "grep", "ls-files", "ls-tree", "merge", "mv", "rebase", "reset", "restore", "rm", "stash", "status", "switch":
+		return true
+	case "cherry-pick", "diff", "diff-index", "diff-tree", "log", "rev-list", "rev-parse", "revert", "show":
+		return !slices.ContainsFunc(arguments, refSetOptionPattern.MatchString)
+	}
+	return false
+}
+
 // isInRefListing reports whether the caller has a directory of refs open, or may be opening one. The read of a single ref begins with a stat.
 func (fs *fileSystem) isInRefListing(request request) bool {
-	const maxSleepWaitCount = 10
 	thread := procfs.Thread(request.Pid)
-	for _, path := range thread.IterateDescriptors {
-		if refsPathPattern.MatchString(path) && !strings.HasSuffix(path, ".lock") {
+	path := readFirstPath(thread)
+	for _, openPath := range thread.IterateDescriptors {
+		if filepath.Base(openPath) == "refs" && filepath.Base(path) != "replace" && listsOnlyReplaceRefs(readArguments(request.Pid)) {
+			continue
+		}
+		if refsPathPattern.MatchString(openPath) && !strings.HasSuffix(openPath, ".lock") {
 			return true
 		}
 	}
-	for range maxSleepWaitCount { // On a busy machine, one wait can end before the thread sleeps.
-		if _, err := thread.ReadSystemCall(); !errors.Is(err, procfs.ErrNoSystemCall) {
-			break
-		}
-	}
-	path := readFirstPath(thread)
 	if path == "" {
 		path, _ = fs.cache.GetKernelPath(request.NodeId)
 	}

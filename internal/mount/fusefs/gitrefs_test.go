@@ -25,6 +25,7 @@ func TestGitCannotOpenPackedRefsAfterRefusedListing(t *testing.T) {
 			{"git-push", refusedCommand + " <refs", "01"},
 			{"git-push", ": <refs", unaffected},
 			{"git-commit", refusedCommand, unaffected},
+			{"git-commit", refusedCommand + " <refs", unaffected},
 			{"rsync", refusedCommand + " <refs", unaffected},
 		} {
 			actual, err := mount.runAsProgram(test.program, "test -e packed-refs; : *; "+test.script+"; test -e packed-refs; printf $?; true <packed-refs; printf $?")
@@ -61,6 +62,14 @@ func TestParseGitCommand(t *testing.T) {
 	} {
 		if actual := parseGitCommand(strings.Split(arguments, " ")); actual != expected {
 			t.Errorf("parseGitCommand(%q) = %q, expected %q", arguments, actual, expected)
+		}
+	}
+}
+
+func TestListsOnlyReplaceRefs(t *testing.T) {
+	for arguments, expected := range map[string]bool{"git commit --all": true, "git log main": true, "git log --all": false, "git rev-list --tags=v*": false, "git tag": false} {
+		if actual := listsOnlyReplaceRefs(strings.Split(arguments, " ")); actual != expected {
+			t.Errorf("listsOnlyReplaceRefs(%q) = %t, expected %t", arguments, actual, expected)
 		}
 	}
 }

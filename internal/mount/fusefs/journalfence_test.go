@@ -1,14 +1,15 @@
 package fusefs
 
 import (
-	"errors"
 	"os"
-	"syscall"
+	"slices"
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 )
 
 func setDatabaseLock(t *testing.T, database *os.File, command int, lockType int16) {
@@ -29,32 +30,40 @@ func (daemon *Daemon) RecordLoss(name string, _ *bool) error {
 	return nil
 }
 
+// MayChange stands for a change of name by a lock's holder, because memoryBackend cannot evaluate preconditions.
+func (daemon *Daemon) MayChange(name string, isPermitted *bool) error {
+	checks := daemon.fs.listLogChecks(kernelcache.Name{DirectoryNodeID: fuse.FUSE_ROOT_ID, Name: name}, func(*sharedLock) bool { return true })
+	*isPermitted = !slices.ContainsFunc(checks, func(check func() error) bool { return check() != nil })
+	return nil
+}
+
 func TestSQLiteCannotWriteAfterLossInLog(t *testing.T) {
 	for _, lostName := range []string{"database-wal", "database-shm"} {
-		mount, files := startMount(t), map[string]*os.File{}
+		mount := startMount(t)
 		for _, name := range []string{"database", "database-wal", "database-shm"} {
 			mount.addFile(name, "header")
-			files[name] = mount.openFile(name, os.O_RDWR|databaseFlag)
+			mount.getSize(name)
 		}
-		expectWrites := func(stage string, expected error) {
+		expectWrites := func(stage string, expected bool) {
 			for _, name := range []string{"database", "database-wal"} {
-				if _, err := files[name].WriteAt([]byte("h"), 0); !errors.Is(err, expected) {
-					t.Errorf("write of %s %s in %s returned %v, expected %v", name, stage, lostName, err, expected)
+				var actual bool
+				if checkError(t, mount.client.Call("Daemon.MayChange", name, &actual)); actual != expected {
+					t.Errorf("a change of %s %s in %s is permitted: %t, expected %t", name, stage, lostName, actual, expected)
 				}
 			}
 		}
-		first, second := files["database"], mount.openFile("database", os.O_RDWR|databaseFlag)
+		first, second := mount.openFile("database", os.O_RDWR|databaseFlag), mount.openFile("database", os.O_RDWR|databaseFlag)
 		setDatabaseLock(t, first, unix.F_OFD_SETLK, unix.F_RDLCK)
-		expectWrites("before the loss", nil)
+		expectWrites("before the loss", true)
 		mount.callDaemon("RecordLoss", lostName)
 		setDatabaseLock(t, second, unix.F_OFD_SETLK, unix.F_RDLCK)
 		setDatabaseLock(t, first, unix.F_OFD_SETLK, unix.F_UNLCK)
-		expectWrites("by a later connection after the loss", syscall.EIO)
+		expectWrites("by a later connection after the loss", false)
 		for _, file := range []*os.File{first, second} {
 			checkError(t, unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
 		}
 		setDatabaseLock(t, second, unix.F_OFD_SETLK, unix.F_RDLCK)
-		expectWrites("by a sole connection after the loss", nil)
+		expectWrites("by a sole connection after the loss", true)
 	}
 }
 

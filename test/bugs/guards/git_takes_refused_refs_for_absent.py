@@ -12,7 +12,7 @@ FETCH, PUSH, CLEAN = ("-C", "../clone", "fetch", "--prune"), ("push", "--mirror"
 # Each case has the path that tokyo owns, whether packed-refs exists, and the command in the cut.
 CASES = [(path, is_packed, command) for path in (".git/refs/heads/feature", ".git/refs/heads/feature/lighting")
          for is_packed in (True, False) for command in (FETCH, PUSH)]
-CASES += [("nested/.git", True, CLEAN), (".gitignore", True, CLEAN), (".git/refs/tags", True, PUSH)]
+CASES += [("nested/.git", True, CLEAN), (".gitignore", True, CLEAN), (".git/refs/tags", True, PUSH), (".git/refs/approved", True, PUSH)]
 
 
 def commit_content(work_tree, content, check=True):
@@ -21,7 +21,7 @@ def commit_content(work_tree, content, check=True):
     return run_git(work_tree, "commit", "--message", "clean", check=check)
 
 
-def create_repositories(directory, _, is_packed, command):
+def create_repositories(directory, path, is_packed, command):
     main, nested = f"{directory}/main", f"{directory}/main/nested"
     for repository in main, nested:
         os.makedirs(repository)
@@ -35,7 +35,7 @@ def create_repositories(directory, _, is_packed, command):
         run_git(main, "gc")
     commit_content(main, b"saved")
     run_git(main, "branch", "feature/layout")
-    run_git(main, "tag", "approved")
+    run_git(main, "update-ref", "refs/approved" if path == ".git/refs/approved" else "refs/tags/approved", "HEAD")
     run_git(main, "switch", "main")
     run_git(main, "add", ".gitignore")
     run_git(directory, "clone", "--template=", "--no-local", "main", "clone")
