@@ -1,17 +1,22 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/base/atomicfile"
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
@@ -39,6 +44,40 @@ func newMembershipCommand(command *cobra.Command, run func(*membershipChange, st
 		})
 	}
 	return command
+}
+
+// newClusterFileCommand is newMembershipCommand for a command that replaces the cluster file, which it may do once.
+func newClusterFileCommand(command *cobra.Command, run func(*membershipChange, string) error) *cobra.Command {
+	runLocked := newMembershipCommand(command, run).RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		file, err := lockClusterFile(command.Context(), command.Flag("cluster").Value.String())
+		if err != nil {
+			return err
+		}
+		return errors.Join(runLocked(command, arguments), file.Close())
+	}
+	return command
+}
+
+// lockClusterFile excludes other commands until the result is closed or path is replaced. On a file system
+// that refuses the lock, only reconcileClusterFile detects a concurrent command.
+func lockClusterFile(ctx context.Context, path string) (*os.File, error) {
+	const retryInterval = 50 * time.Millisecond
+	for {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, fmt.Errorf("lock the cluster file: %w", err)
+		}
+		isBusy := errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+		locked, lockedErr := file.Stat()
+		current, currentErr := os.Stat(path)
+		if !isBusy && os.SameFile(locked, current) {
+			return file, nil
+		}
+		if err := errors.Join(lockedErr, currentErr, file.Close(), clock.SleepFor(ctx, retryInterval)); err != nil {
+			return nil, fmt.Errorf("lock the cluster file: %w", err)
+		}
+	}
 }
 
 // membershipChange is one run of a command that changes the nodes of a running cluster.
@@ -107,7 +146,7 @@ func (change *membershipChange) findNode(name string) (*cluster.Node, *cluster.S
 
 func newNodeAddCommand() *cobra.Command {
 	var siteName, address, wanAddress string
-	command := newMembershipCommand(&cobra.Command{
+	command := newClusterFileCommand(&cobra.Command{
 		Use:     "add NODE --site SITE --address HOST[:PORT] --cert FILE",
 		Short:   "Add a node to a running site",
 		Long:    "Add a node. Once it runs, the site moves a share of its replicas and leaders to it." + membershipHelp,
@@ -158,8 +197,17 @@ be down. The site continues if the command is interrupted.`,
 		if isCancelled {
 			return change.client.CancelDrain(change.command.Context(), site.Number, node.Number)
 		}
+		printDownNodes := sync.OnceFunc(func() {
+			for _, other := range change.client.GetSiteStatus(change.command.Context(), site.Number).Nodes {
+				if other.Number != node.Number && other.Error != "" {
+					change.printProgress("%s is down. If no other node can take the replicas, the drain waits until it runs.", other.Name)
+				}
+			}
+		})
 		return change.client.DrainNode(change.command.Context(), site.Number, node.Number, func(replicaCount int) {
-			change.printProgress("%s has %d replicas", name, replicaCount)
+			if change.printProgress("%s has %d replicas", name, replicaCount); replicaCount > 0 {
+				printDownNodes()
+			}
 		})
 	})
 	command.Flags().BoolVar(&isCancelled, "cancel", false, "let the node hold replicas again")
@@ -167,7 +215,7 @@ be down. The site continues if the command is interrupted.`,
 }
 
 func newNodeRemoveCommand() *cobra.Command {
-	return newMembershipCommand(&cobra.Command{
+	return newClusterFileCommand(&cobra.Command{
 		Use:     "remove NODE --cert FILE",
 		Short:   "Remove a drained node from the cluster",
 		Long:    "Remove a node that has no replicas. If it is running, it exits." + membershipHelp,
@@ -194,7 +242,7 @@ func newNodeRemoveCommand() *cobra.Command {
 
 func newSiteCommand() *cobra.Command {
 	const example = "  roamfs site add seoul=10.6.0.1,10.6.0.2,10.6.0.3 --cert admin.pem"
-	return newGroupCommand("site", "Change the sites of a running cluster", example, newMembershipCommand(&cobra.Command{
+	return newGroupCommand("site", "Change the sites of a running cluster", example, newClusterFileCommand(&cobra.Command{
 		Use:     "add NAME=HOST[:PORT],... --cert FILE",
 		Short:   "Add a site to a running cluster",
 		Long:    "Add a site that owns nothing yet. Its nodes are named NAME-1, NAME-2 and so on." + membershipHelp,

@@ -12,7 +12,7 @@ import (
 )
 
 func newSiteRemoveCommand() *cobra.Command {
-	return newMembershipCommand(&cobra.Command{
+	return newClusterFileCommand(&cobra.Command{
 		Use:   "remove NAME[,NAME...] --cert FILE",
 		Short: "Declare a site lost for good",
 		Long: `Give up a site and all that it owns. It must be unreachable, and all other sites must answer, so name
