@@ -11,7 +11,7 @@ Two other replies did it too: a LOOKUP with new permissions, which the kernel mu
 
 **What failed.** A first test passed without the fix, because the mount lets the kernel ignore a new mode until the timeout of the old one has ended.
 
-If the mount's own lookup fails, as after an unmount, a GETATTR lowered the size instead. That follows from the code, and was not seen. Once the file has had a page for stores, that reply is now ignored or fails (`TestFailedLookupLetsNoReplyLowerTheSizeOfAFileWithStores`).
+If the mount's own lookup fails, as after an unmount, a GETATTR lowered the size instead. While the file is open with `O_RDWR`, that reply is now ignored or fails (`TestFailedLookupLetsNoReplyLowerTheSizeOfAFileWithStores`).
 
 **Cost.** The next permission check or `stat` sends a GETATTR.
 
@@ -35,3 +35,12 @@ If such a reply changes the size, `truncate_pagecache` follows a few instruction
 **Cost.** `link`, `chmod`, `chown` and `utimes` drop the pages of such a file. The median of `link` and `unlink` at the owner's site rose from 10 to 60 ms, in one run.
 
 **Tests.** `TestImposedSizeIsTheMarkerIfTheKernelIsLikelyToHaveAnotherSize` and `TestLookupOfTheSizeDoesNotAnticipateAnUnlinkAfterAnOutdatedReply`.
+
+## On a mount that cannot reach its root
+
+`stalled_seek_zeroes_saved_append.py` unmounts a mount without a clone lazily, and stalls a `SEEK_END` until the file's first page fault has begun. A store then saved 3,996 zeros over another mount's append, in 3 of 3 runs (Linux 7.3.0-fc-v892).
+
+**Fix.** That reply was withheld only once the file had had a page. Now a descriptor with `O_RDWR` suffices, and the script passes. On such a mount, `SEEK_END` on such a file gives `EIO` after another mount's change (314).
+
+**What remains.** With `--read-only`, the mapping still shows zeros if the READ outlasts the recall's wait of 500 ms. Withholding that reply too would fail each cached `read` of a changed file on such a mount, so it was not built.
+Opening the file with `O_RDWR` during the stall lost nothing in 2 runs.

@@ -162,6 +162,25 @@ func TestPathWalkDoesNotWaitForWritersOfDirectories(t *testing.T) {
 	}
 }
 
+func TestRequestedReleaseFencesNoSilentWriter(t *testing.T) {
+	for _, readerSite := range []uint32{1, 2} {
+		runScenario(t, func(sim *simulation) {
+			_, writer, files := sim.startLeasedFiles(1)
+			reader := sim.startMount(readerSite, largeCacheBytes)
+			writer.isPaused = true
+			reader.runTask(func() {
+				message := &pb.Message{Fragment: files[0], Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Read{Read: &pb.Read{RequestsRelease: true}}}
+				if _, err := reader.session.Call(t.Context(), message); !errors.Is(err, syscall.EBUSY) {
+					sim.reportViolation("the read returned %v, expected EBUSY", err)
+				}
+			})
+			sim.runFor(4 * lease.Duration)
+			sim.requireWriter(files[0], writer)
+			writer.resumeProcess()
+		})
+	}
+}
+
 func TestUnsavedExtentsOfDeadMountAreFreedAfterTheNextRead(t *testing.T) {
 	runScenario(t, func(sim *simulation) {
 		sim.startCluster(topology{siteCount: 3, shardCount: 1, oneWayDelay: 20 * time.Millisecond})

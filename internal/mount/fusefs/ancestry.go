@@ -59,11 +59,33 @@ func readFirstPath(thread procfs.Thread) string {
 	if slices.Contains([]int{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_OPENAT}, call.Number) {
 		address = call.Arguments[1]
 	}
-	for path, pageSize := []byte(nil), uint64(os.Getpagesize()); err == nil && len(path) < unix.PathMax; {
+	if path := readPath(thread, address); err == nil && path != "" {
+		return filepath.Base(path)
+	}
+	return ""
+}
+
+// hasEqualRenamePaths reports whether the rename in which thread waits has the same arguments for its source and its target.
+func hasEqualRenamePaths(thread procfs.Thread) bool {
+	call, err := thread.ReadSystemCall()
+	source, target, isSameDirectory := call.Arguments[0], call.Arguments[1], true
+	if call.Number == unix.SYS_RENAMEAT || call.Number == unix.SYS_RENAMEAT2 {
+		source, target, isSameDirectory = call.Arguments[1], call.Arguments[3], int32(call.Arguments[0]) == int32(call.Arguments[2])
+	}
+	path := readPath(thread, source)
+	return err == nil && isSameDirectory && path != "" && path == readPath(thread, target)
+}
+
+// readPath returns the path at address in the memory of thread, or "".
+func readPath(thread procfs.Thread, address uint64) string {
+	for path, pageSize := []byte(nil), uint64(os.Getpagesize()); len(path) < unix.PathMax; {
 		part := make([]byte, min(pageSize-address%pageSize, unix.PathMax)) // The next page may be unmapped.
-		err, address = thread.ReadMemory(address, part), address+uint64(len(part))
+		if thread.ReadMemory(address, part) != nil {
+			break
+		}
+		address += uint64(len(part))
 		part, _, isLast := bytes.Cut(part, []byte{0})
-		if path = append(path, part...); isLast && err == nil {
+		if path = append(path, part...); isLast {
 			return string(path)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -48,7 +49,10 @@ func (fs *fileSystem) lookUpName(request request) error {
 	} else if err != nil {
 		return err
 	}
-	lookup.Finish(entry.Attributes.ID)
+	mustRepeat := entry.Attributes.ID == 0 && lookup.FollowsRemoval() && fs.takeSelfRenameRetry(request, name.Name)
+	if lookup.Finish(entry.Attributes.ID); mustRepeat {
+		return errLookUpAgain
+	}
 	fs.recordJournalLookup(request.Pid, kernelName)
 	output := fusedev.NewOutput[fuse.EntryOut](request.Request)
 	if entry.Attributes.ID != 0 {
@@ -68,6 +72,16 @@ func (fs *fileSystem) lookUpName(request request) error {
 	}
 	request.finishGrant(&grant)
 	return nil
+}
+
+// takeSelfRenameRetry reports whether the kernel must and can repeat a rename of the removed name onto itself. It may have found
+// that name as the source. Without a target, it would give EPERM in a sticky directory, and send no request.
+func (fs *fileSystem) takeSelfRenameRetry(request request, name string) bool {
+	if !fs.cache.IsSticky(request.NodeId) || !isRenameCall(request.readSystemCall()) || !hasEqualRenamePaths(procfs.Thread(request.Pid)) {
+		return false
+	}
+	defer fs.retries.recordRetry(request.Pid, name)
+	return fs.retries.takeRetry(request.Pid, name)
 }
 
 // needsPlaceholder reports whether the LOOKUP of name may be that of a rename which holds child under another name.

@@ -98,6 +98,11 @@ func (backend *memoryBackend) AcquireReadLease(ctx context.Context, file uint64)
 	return err
 }
 
+func (backend *memoryBackend) PrefetchReadLease(ctx context.Context, file uint64) error {
+	_, err := backend.GetAttributes(ctx, file)
+	return err
+}
+
 // checkConnection refuses a read of a file during a cut.
 func (backend *memoryBackend) checkConnection(id uint64) error {
 	backend.mutex.Lock()

@@ -146,7 +146,7 @@ func (fs *fileSystem) removeName(request request) error {
 	} else if err := fs.checkRepositoryRemoval(request, kernelName); err != nil {
 		return err
 	}
-	fs.cache.BeginUnlink(child)
+	fs.beginUnlink(request, child)
 	ctx := fs.requireDatabaseLocks(uninterruptible, []kernelcache.Name{kernelName}, request.holdsLock)
 	err := remove(volume.WithRemovedChild(fs.applyRequiredChild(ctx, request), child), request.getCaller(), name.Directory, name.Name)
 	if err == nil {
@@ -154,6 +154,13 @@ func (fs *fileSystem) removeName(request request) error {
 		fs.cache.RecordUnlink(child)
 	}
 	return err
+}
+
+// beginUnlink precedes the removal of a name of child, which may be 0.
+func (fs *fileSystem) beginUnlink(request request, child uint64) {
+	if call := fs.cache.BeginUnlink(child, request.Pid); call != nil {
+		request.SetDeadline(time.Time{}, call.RecordReply)
+	}
 }
 
 func (fs *fileSystem) renameWithoutFlags(request request) error {
@@ -201,6 +208,9 @@ func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNod
 		if err := fs.prepareMove(&moves[index]); err != nil {
 			return err
 		}
+	}
+	if flags == 0 {
+		fs.beginUnlink(request, replaced)
 	}
 	if err := fs.backend.Rename(fs.applyRequiredChild(ctx, request), request.getCaller(), source, target, flags); err != nil {
 		return err

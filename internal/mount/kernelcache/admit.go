@@ -114,11 +114,12 @@ func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayB
 func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attributes, use SizeUse, requester Requester, receivedAt instant) error {
 	cache, file := grant.cache, attributes.ID
 	delay := cache.GetChangeDelay(attributes)
-	var hasUsers, isCovered, mayIgnore, mayLower, isContended, isUncertain, areLookupsLeased, mayBeRaised bool
+	var hasUsers, hasStorers, isCovered, mayIgnore, mayLower, isContended, isUncertain, areLookupsLeased, mayBeRaised bool
 	var pages *pageState
 	if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
 		cache.updateNode(file, func(node *node) {
 			pages, hasUsers, areLookupsLeased = &node.pages, node.pages.userCount > 0, node.pages.size.areLookupsLeased
+			hasStorers = pages.storerCount > 0
 			isCovered = hasUsers && cache.extendCover(file, pages, getLeaseExpiry(attributes), grant.invalidationCount)
 			if use == SizeToKernel && pages.revocationCount == 1 && pages.waitingCount == 1 && pages.hasGrace() {
 				isCovered = true // The recall waits for the READ that needs this lookup.
@@ -164,7 +165,7 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 			return errChangeDelayed
 		}
 	}
-	if mayLower && cache.MayHaveStores(file) { // If the lookups fail, this reply must not lower the size instead: it could zero a later page.
+	if mayLower && hasStorers { // If the lookups fail, this reply must not lower the size instead: it could zero a later page.
 		receivedAt = 0
 	}
 	switch {

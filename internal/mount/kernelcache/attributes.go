@@ -3,6 +3,7 @@ package kernelcache
 import (
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -15,6 +16,9 @@ type sentAttributes struct {
 	linkCount uint32
 	// unlinkedUntil is the time by which the kernel has done that for the latest unlink.
 	unlinkedUntil instant
+	// repliedLinkCount is the count in the latest reply. unlink is nil unless it may still be in progress.
+	repliedLinkCount uint32
+	unlink           *pendingUnlink
 	// skipped, unless it is zero, was in a later reply that the kernel ignored, or stored because it had just evicted the inode.
 	skipped permissions
 	// isUnconfirmed states that permissions has changed, and the kernel may have ignored each reply with it.
@@ -61,7 +65,7 @@ func (sent *sentAttributes) recordReply(attributes *volume.Attributes) {
 		}
 	}
 	sent.permissions, sent.content, sent.linkCount = getPermissions(attributes), getContentSerial(attributes), attributes.LinkCount
-	if getNow() < sent.unlinkedUntil { // The kernel may store this count first.
+	if sent.repliedLinkCount = attributes.LinkCount; getNow() < sent.unlinkedUntil { // The kernel may store this count first.
 		sent.linkCount -= min(sent.linkCount, 1)
 	}
 }
@@ -87,8 +91,35 @@ func (sent *sentAttributes) hasPermissions(attributes *volume.Attributes) bool {
 }
 
 // BeginUnlink precedes the removal of a name of id, which may be 0. A count from then on may lack that name before the kernel subtracts it.
-func (cache *Cache) BeginUnlink(id uint64) {
-	cache.updateNode(id, func(node *node) { node.sent.unlinkedUntil = getNow().addDuration(contentionDuration) })
+// Unless the result is nil, its RecordReply must follow.
+func (cache *Cache) BeginUnlink(id uint64, thread uint32) (call *LockedCall) {
+	cache.updateNode(id, func(node *node) {
+		if node.sent.unlinkedUntil = getNow().addDuration(contentionDuration); node.sent.repliedLinkCount > 1 && !fragment.IsDirectory(id) {
+			call = &LockedCall{thread: procfs.Thread(thread)}
+			node.sent.unlink = &pendingUnlink{call, node.sent.repliedLinkCount}
+		}
+	})
+	return call
+}
+
+// pendingUnlink is a call that removes one of the linkCount names of a file.
+type pendingUnlink struct {
+	call      *LockedCall
+	linkCount uint32
+}
+
+// orderAfterUnlink precedes a reply whose count lacks the name of unlink. While the kernel has yet to subtract that, it is made to
+// ignore the reply. The subtraction has the same effect on all replies that are still outstanding then.
+func (cache *Cache) orderAfterUnlink(file uint64, unlink *pendingUnlink) {
+	if unlink.call.isStalled() {
+		cache.checkNotification(cache.kernel.InvalidateAttributes(file))
+		return
+	}
+	cache.updateNode(file, func(node *node) {
+		if node.sent.unlink == unlink {
+			node.sent.unlink = nil
+		}
+	})
 }
 
 // RecordUnlink records that the kernel lowers its link count of id, which may be 0.

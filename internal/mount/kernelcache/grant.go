@@ -63,9 +63,13 @@ func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) 
 	if attributes.IsSealed {
 		return UnlimitedTimeout
 	}
+	var overtaken *pendingUnlink
 	grant.cache.updateNode(nodeID, func(node *node) {
 		if !grant.recordSize(nodeID, &node.pages, attributes.Size) {
 			return
+		}
+		if unlink := node.sent.unlink; unlink != nil && attributes.LinkCount < unlink.linkCount {
+			overtaken = unlink
 		}
 		// A timeout on a file that other mounts keep changing would delay each change.
 		isContended := node.contendedUntil != 0 && !fragment.IsDirectory(attributes.ID) && getNow() < node.contendedUntil
@@ -77,6 +81,9 @@ func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) 
 			grant.nodeIDs, node.sent.expiry = append(grant.nodeIDs, nodeID), max(node.sent.expiry, node.attributes.expiry)
 		}
 	})
+	if overtaken != nil {
+		grant.cache.orderAfterUnlink(nodeID, overtaken)
+	}
 	return timeout
 }
 

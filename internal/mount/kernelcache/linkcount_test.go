@@ -29,8 +29,38 @@ func TestLookupOfTheSizeDoesNotAnticipateAnUnlink(t *testing.T) {
 
 func TestLookupOfTheSizeDoesNotAnticipateAnUnlinkAfterAnOutdatedReply(t *testing.T) {
 	file := openLeasedFile(100)
-	file.cache.BeginUnlink(file.id)
+	file.cache.BeginUnlink(file.id, 0)
 	if count := file.cache.KeepLinkCount(file.id, 1); count != 2 {
 		t.Errorf("the lookup has the link count %d, expected 2", count)
 	}
+}
+
+// invalidatedFile is a leasedFile that counts the invalidations of its attributes.
+type invalidatedFile struct {
+	*leasedFile
+	invalidationCount int
+}
+
+func (file *invalidatedFile) InvalidateAttributes(uint64) error {
+	file.invalidationCount++
+	return nil
+}
+
+func TestKernelIgnoresALinkCountThatOvertakesAnUnlink(t *testing.T) {
+	file := &invalidatedFile{leasedFile: openLeasedFile(100)}
+	file.cache.kernel = file
+	checkReply := func(step string, linkCount uint32, expected int) {
+		t.Helper()
+		attributes, grant := file.buildAttributes(), file.cache.BeginGrant()
+		attributes.LinkCount, file.invalidationCount = linkCount, 0
+		if grant.AddAttributes(file.id, &attributes); file.invalidationCount != expected {
+			t.Errorf("%d invalidations precede the link count %d %s, expected %d", file.invalidationCount, linkCount, step, expected)
+		}
+	}
+	checkReply("before the unlink", 2, 0)
+	call := file.cache.BeginUnlink(file.id, 0)
+	checkReply("during the unlink", 2, 0)
+	checkReply("during the unlink", 1, 1)
+	call.RecordReply()
+	checkReply("after the unlink", 1, 0)
 }

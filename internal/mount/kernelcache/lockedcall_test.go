@@ -110,7 +110,6 @@ func TestFailedLookupLetsNoReplyLowerTheSizeOfAFileWithStores(t *testing.T) {
 	for storerCount, expected := range []error{nil, syscall.EIO} {
 		file := unmountedFile{openLeasedFile(100)}
 		file.cache.SetBackend(file)
-		file.fillFirstPage(t, func() {})
 		file.cache.updateNode(file.id, func(node *node) { node.pages.storerCount, node.pages.size.excessSize = storerCount, SizeMarker })
 		grant := file.cache.BeginGrant()
 		err := grant.admitAttributes(t.Context(), new(file.buildAttributes()), SizeFromKernel, Requester{}, getNow().addDuration(2*ReplyMargin))

@@ -13,6 +13,8 @@ const maxLookupStateCount = 16 << 10
 type lookupState struct {
 	resolved Name
 	child    uint64
+	// isRemoved states that the name was missing, and that the kernel had an inode for it until then.
+	isRemoved bool
 	// placeholder, unless it is 0, is the node ID that the kernel got instead of the fragment replaced.
 	placeholder, replaced uint64
 }
@@ -73,12 +75,19 @@ func (lookup *Lookup) MayHoldOutdatedName(child uint64) bool {
 
 // Finish records that the reply resolves the name to child, or to no fragment if that is 0. It precedes RecordDentry.
 func (lookup *Lookup) Finish(child uint64) {
+	isRemoved := child == 0 && lookup.cache.dentries.getNodeID(lookup.name) != 0
 	if child == 0 {
 		lookup.cache.RecordDentry(lookup.name, 0)
 	}
 	if lookup.finishedAt = getNow(); lookup.thread != 0 { // Thread 0 stands for all that are in another PID namespace.
-		lookup.cache.lookupStates.Add(lookup.thread, lookupState{resolved: lookup.name, child: child})
+		lookup.cache.lookupStates.Add(lookup.thread, lookupState{resolved: lookup.name, child: child, isRemoved: isRemoved})
 	}
+}
+
+// FollowsRemoval reports whether the thread's previous LOOKUP had the same name, and told the kernel of its removal. It precedes Finish.
+func (lookup *Lookup) FollowsRemoval() bool {
+	state, _ := lookup.cache.lookupStates.Peek(lookup.thread)
+	return state.isRemoved && state.resolved == lookup.name
 }
 
 // RecordPlaceholder follows Finish if the reply has the node ID placeholder instead of child.

@@ -3,6 +3,7 @@ package kernelcache
 import (
 	"context"
 	"slices"
+	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
@@ -66,6 +67,12 @@ func (cache *Cache) ListKernelGroups(nodeID uint64) (groups []uint32) {
 		}
 	})
 	return groups
+}
+
+// IsSticky reports whether the mode that the kernel was last sent for nodeID has S_ISVTX.
+func (cache *Cache) IsSticky(nodeID uint64) (isSticky bool) {
+	cache.updateNode(nodeID, func(node *node) { isSticky = node.sent.permissions.mode&syscall.S_ISVTX != 0 })
+	return isSticky
 }
 
 // MayIgnorePermissions reports whether the kernel may lack the permissions of attributes, may store them by now, and is

@@ -56,6 +56,12 @@ func (cache *Cache) restoreSize(file uint64) {
 		if !isNeeded {
 			return
 		}
+		// Without a lease, GetAttributes would fence a silent writer, although no call needs the file.
+		if cache.backend.GetLeaseExpiry(file) == 0 {
+			if err := cache.backend.PrefetchReadLease(context.Background(), file); err != nil || hasUsers && cache.backend.GetLeaseExpiry(file) == 0 {
+				return
+			}
+		}
 		attributes, err := cache.backend.GetAttributes(context.Background(), file)
 		// A recall would leave the lookup behind a READ that lacks the write lease, which must then fail (journal/bug-314-calls-fail-without-cause.md).
 		if err != nil || hasUsers && getLeaseExpiry(&attributes) == 0 || cache.lacksLeaseForStores(file) {

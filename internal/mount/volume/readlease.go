@@ -6,6 +6,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // AcquireReadLease asks for a lease on a file that was read without one, because mutations stream in.
@@ -16,6 +17,14 @@ func (volume *Volume) AcquireReadLease(ctx context.Context, file uint64) error {
 		return err
 	}
 	_, err := volume.readView(ctx, file, session.Query{Content: true, Uncached: true, NeedsLease: true})
+	return err
+}
+
+// PrefetchReadLease asks for a lease on file that no call is waiting for. It fails with EBUSY instead of fencing
+// a silent writer. Like an ordinary read, it can succeed without a lease.
+func (volume *Volume) PrefetchReadLease(ctx context.Context, file uint64) error {
+	read := &pb.Read{RequestsRelease: true, MayOmitSlices: true}
+	_, err := volume.session.Call(ctx, &pb.Message{Fragment: file, Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Read{Read: read}})
 	return err
 }
 

@@ -75,7 +75,7 @@ func (proxy *siteCache) startFetch(id uint64, original *pb.Read, mount uint64, c
 		KnownDataVersion: proxy.cache.GetKnownDataVersion(id), NeedsLease: original.NeedsLease, LeasesName: original.LeasesName,
 	}
 	read.IsWalk, read.BringsAttributes, read.ListedDirectory = original.IsWalk, original.BringsAttributes, original.ListedDirectory
-	read.MayOmitSlices = original.MayOmitSlices
+	read.MayOmitSlices, read.RequestsRelease = original.MayOmitSlices, original.RequestsRelease
 	if proxy.loads[id] != nil {
 		read.BringsNeighbors = false // A mount is already loading this part of the tree.
 	}

@@ -160,6 +160,10 @@ func (server *readServer) waitUntilReadable(request *pb.Message) (inode *pb.Inod
 				return server.addReplySlices(inode), intents, nil
 			}
 			server.scheduler.Sleep(delay)
+		case read.RequestsRelease:
+			if server.fencer.requestRelease(id, inode.Writer); server.fencer.isWatchNeeded(getReleaseKey(id, inode.Writer)) {
+				return nil, nil, makeErrno(syscall.EBUSY)
+			}
 		case request.Class >= pb.Class_CLASS_PREFETCH:
 			return nil, nil, makeErrno(syscall.EBUSY) // A prefetch must not interrupt a writer.
 		case server.isIndependentOfCreates(id, read):

@@ -1406,8 +1406,11 @@ type Read struct {
 	LeasesName bool `protobuf:"varint,131,opt,name=leases_name,json=leasesName,proto3" json:"leases_name,omitempty"`
 	// may_omit_slices accepts, for a file with very many slices, a grant without them and without a lease.
 	MayOmitSlices bool `protobuf:"varint,132,opt,name=may_omit_slices,json=mayOmitSlices,proto3" json:"may_omit_slices,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// requests_release, with CLASS_PREFETCH, asks another mount to release its write lease. If that mount
+	// is silent, it is not fenced, and the read fails with EBUSY.
+	RequestsRelease bool `protobuf:"varint,133,opt,name=requests_release,json=requestsRelease,proto3" json:"requests_release,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -1548,6 +1551,13 @@ func (x *Read) GetLeasesName() bool {
 func (x *Read) GetMayOmitSlices() bool {
 	if x != nil {
 		return x.MayOmitSlices
+	}
+	return false
+}
+
+func (x *Read) GetRequestsRelease() bool {
+	if x != nil {
+		return x.RequestsRelease
 	}
 	return false
 }
@@ -4957,7 +4967,7 @@ const file_message_proto_rawDesc = "" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
 	"\tSiteSpace\x12.\n" +
 	"\x13move_capacity_bytes\x18\x01 \x01(\x04R\x11moveCapacityBytes\x12\x17\n" +
-	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xce\x04\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xfa\x04\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -4976,7 +4986,8 @@ const file_message_proto_rawDesc = "" +
 	"\x10listed_directory\x18\x82\x01 \x01(\x06R\x0flistedDirectory\x12 \n" +
 	"\vleases_name\x18\x83\x01 \x01(\bR\n" +
 	"leasesName\x12'\n" +
-	"\x0fmay_omit_slices\x18\x84\x01 \x01(\bR\rmayOmitSlicesJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
+	"\x0fmay_omit_slices\x18\x84\x01 \x01(\bR\rmayOmitSlices\x12*\n" +
+	"\x10requests_release\x18\x85\x01 \x01(\bR\x0frequestsReleaseJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xb2\x05\n" +
 	"\x05Grant\x12#\n" +

@@ -6,7 +6,8 @@ A remount with unchanged flags drops that mount's unused dentries, as memory pre
 With --no-eviction, only the mount's first internal lookup can block.
 With --no-clone, open_tree(2) gives EPERM in all processes of the simulation, as it does for a mount without CAP_SYS_ADMIN.
 """
-import struct, sys, threading
+import sys, threading
+from core_common import deny_open_tree
 from history_common import *
 
 DURATION_SECONDS, MS_REMOUNT_NOSUID_NODEV = 20, 32 | 2 | 4
@@ -55,15 +56,6 @@ def check_call_durations(simulation, is_control):
     for file in (reader, writer, appender):
         file.close_file()
     return report_result("calls of over 10 s", {name: round(seconds, 1) for name, seconds in max_durations.items() if seconds > 10}, {})
-
-
-def deny_open_tree():
-    load_number, jump_if_equal, return_action, open_tree_number, action_errno, action_allow = 0x20, 0x15, 0x06, 428, 0x50000, 0x7FFF0000
-    instructions = [(load_number, 0, 0, 0), (jump_if_equal, 0, 1, open_tree_number), (return_action, 0, 0, action_errno | errno.EPERM), (return_action, 0, 0, action_allow)]
-    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *instruction) for instruction in instructions))
-    if libc.prctl(22, ctypes.c_ulong(2), struct.pack("HP", len(instructions), ctypes.addressof(program))) != 0:  # PR_SET_SECCOMP, SECCOMP_MODE_FILTER
-        print("prctl(PR_SET_SECCOMP) failed", file=sys.stderr)
-        sys.exit(2)
 
 
 if "--no-clone" in sys.argv:

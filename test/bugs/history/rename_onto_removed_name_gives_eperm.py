@@ -2,7 +2,7 @@
 """X1: rename(x, x) in a sticky directory gives EPERM while another mount removes x.
 
 With --no-replace, EPERM proves that the kernel has found the source and no target: a target gives EEXIST first.
-With --control, the same mount removes x.
+With --other-path, the target is ./x. With --control, the same mount removes x.
 """
 import ctypes, errno, os, sys, time
 from concurrent.futures import ProcessPoolExecutor
@@ -11,11 +11,12 @@ from history_common import report_result, run_reproduction
 
 FILE_COUNT, CALLER_UID, AT_FDCWD = 40, 2002, -100
 RENAME_FLAGS = int("--no-replace" in sys.argv)
+TARGET_PREFIX = b"./" if "--other-path" in sys.argv else b""
 
 
 def rename_until_error(path):
     libc = ctypes.CDLL(None, use_errno=True)
-    while libc.renameat2(AT_FDCWD, path, AT_FDCWD, path, RENAME_FLAGS) == 0 or ctypes.get_errno() == errno.EEXIST:
+    while libc.renameat2(AT_FDCWD, path, AT_FDCWD, TARGET_PREFIX + path, RENAME_FLAGS) == 0 or ctypes.get_errno() == errno.EEXIST:
         pass
     return errno.errorcode[ctypes.get_errno()]
 
