@@ -13,3 +13,6 @@ The rename of another site's *file* into such a directory still succeeds, and th
 **Tests.** `TestRenameInCutKeepsThePathOfThirdSite`, `history/rename_in_cut_takes_third_site_path`.
 With `--file`, that script shows the rename of a file, and is an expected failure. The site cannot get a pin from the cut-off owner, so either the rename or the later walk must be refused,
 unless sites pass on their own pins, which was not tried.
+
+That walk reads a directory of the cut-off site. Its owner changes it without waiting for a site that has no pin, so an answer from london's own state could be stale. A refusal of the rename was not built: a file's rename checks no ancestor,
+so its coordinator does not learn of the cut, and each such rename would need a round trip for pins, also without one. So the file case has no failed attempt, and its proof covers only the walk without another site's pin.

@@ -39,7 +39,8 @@ A replacement by `rename` has another inode. The Go client follows the same rule
 **Cost.** A save that is repeated in place after a failed `close` fails once more. So does that mount's first `fsync` after another mount has rewritten the file. Each unreported loss keeps a map entry and its error until the unmount.
 
 **Checkers.** Both now accept one more error. The history checker accepts it from the first answered `fsync` after a `close` that gave `EIO` or `ENOSPC` with unsaved writes, unless an open with `O_TRUNC` came between.
-That covers its exception for the closes of an `exec`, which is removed. `tools/promisecheck` accepts a writer's first `EIO` after its own `close` gave one.
+That covers its exception for the closes of an `exec`, which is removed. `tools/promisecheck` accepts it from a writer's first `fsync` or `msync` after its own `close` gave `EIO`.
+Its first version excused any call, and again after each further `close`, as the independent tester of the fix (a model) showed.
 
 **Tests** (Linux 7.3.0-fc-v892): `TestLossOutlivesTheLastClose`, `TestTruncationToSizeZeroClearsTheLoss`, `TestOneSyncReportsTheLossOfAFailedClose`, `history/exec_consumes_report_of_lost_write --replace`.
 `TestCloseCountsAsTheReportOfItsOwnLossOnly` and one case of `TestSyncReportsLostStoresOfAClosedHandle` had required the wrong success.

@@ -23,7 +23,7 @@ class OpenFileWorkload(Workload):
     """Keeps one file open across operations, until an error or a random close."""
 
     file: OpenFile | None = None
-    # has_failed_close means that a close has given EIO, and no later fsync has succeeded or repeated that error.
+    # has_failed_close means that a close has given EIO for a loss that no fsync or msync has reported.
     has_failed_close = False
 
     @contextmanager
@@ -33,10 +33,10 @@ class OpenFileWorkload(Workload):
         try:
             yield file
             if file.is_writable and not should_close:
-                os.fsync(file.descriptor)
+                file.sync_file()
                 self.has_failed_close = False
         except BaseException as error:
-            is_earlier_loss = self.has_failed_close and isinstance(error, OSError) and error.errno == errno.EIO
+            is_earlier_loss = self.has_failed_close and file.has_reported_loss
             self.has_failed_close &= not is_earlier_loss
             with suppress(OSError):
                 self.close_file(file)
@@ -52,7 +52,7 @@ class OpenFileWorkload(Workload):
         try:
             file.close_file()
         except OSError as error:
-            self.has_failed_close |= error.errno == errno.EIO
+            self.has_failed_close |= error.errno == errno.EIO and not file.has_reported_loss
             raise
 
     def record_versions(self, client: Client, event: Event, versions: list[set[int]]) -> None:

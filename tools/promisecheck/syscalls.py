@@ -118,6 +118,18 @@ class OpenFile:
         self.descriptor = os.open(path, flags)
         self.is_writable, self.scratch_path = flags & os.O_ACCMODE != os.O_RDONLY, scratch_path
         self.mapping: mmap.mmap | None = None
+        # has_reported_loss means that an fsync or an msync has given EIO.
+        self.has_reported_loss = False
+
+    def sync_file(self, uses_mapping: bool = False) -> None:
+        try:
+            if uses_mapping:
+                self.get_mapping().flush()
+            else:
+                os.fsync(self.descriptor)
+        except OSError as error:
+            self.has_reported_loss = error.errno == errno.EIO
+            raise
 
     def close_file(self) -> None:
         if self.mapping is not None:
@@ -177,7 +189,7 @@ class OpenFile:
             with memoryview(self.get_mapping()) as whole, whole[offset : offset + len(content)] as view:
                 if os.preadv(scratch, [view], 0) < len(content):
                     require_success(-errno.EFAULT)
-            self.get_mapping().flush()
+            self.sync_file(uses_mapping=True)
             return len(content)
         finally:
             os.close(scratch)
