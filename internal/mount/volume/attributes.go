@@ -94,6 +94,14 @@ func (volume *Volume) addAllocation(attributes Attributes) Attributes {
 	return attributes
 }
 
+// truncateAllocation ends the ranges of Handle.Extend at the size of change, if it has one.
+func (volume *Volume) truncateAllocation(file uint64, change *pb.SetAttributes) {
+	allocatedEnd := &volume.states.findState(file).allocatedEnd
+	if end := allocatedEnd.Load(); change.Size != nil && *change.Size < end {
+		allocatedEnd.CompareAndSwap(end, *change.Size)
+	}
+}
+
 // GetAttributes returns the attributes of id.
 func (volume *Volume) GetAttributes(ctx context.Context, id uint64) (Attributes, error) {
 	_, attributes, err := volume.readAttributes(ctx, id, session.Query{})
@@ -146,6 +154,7 @@ func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials,
 		change.Cleared = &pb.Privileges{SetId: true, Capabilities: true}
 	}
 	if volume.bufferAttributes(ctx, caller, id, change) {
+		volume.truncateAllocation(id, change)
 		return volume.GetAttributes(ctx, id)
 	}
 	mutation := newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_SetAttributes{SetAttributes: change}})
@@ -167,6 +176,7 @@ func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials,
 	if err != nil {
 		return Attributes{}, err
 	}
+	volume.truncateAllocation(id, change)
 	return volume.getResultAttributes(ctx, reply, id)
 }
 

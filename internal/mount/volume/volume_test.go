@@ -258,6 +258,18 @@ func TestFileLayout(t *testing.T) {
 		}
 	})
 
+	t.Run("truncation ends an allocation", func(t *testing.T) {
+		handle := own.createFile(fragment.RootID, "allocated", nil)
+		requireErrno(t, handle.Extend(ctx, 1<<20), 0)
+		for _, size := range []uint64{1 << 18, 1 << 20} {
+			attributes, err := own.SetAttributes(ctx, handle.caller, handle.GetFile(), &pb.SetAttributes{Size: &size})
+			if err != nil || attributes.AllocatedBytes > 1<<18 {
+				t.Errorf("at size %d, AllocatedBytes is %d with error %v, expected at most %d", size, attributes.AllocatedBytes, err, 1<<18)
+			}
+		}
+		requireErrno(t, handle.Release(ctx), 0)
+	})
+
 	t.Run("sparse file", func(t *testing.T) {
 		const terabyte = 1 << 40
 		handle := own.createFile(fragment.RootID, "sparse", []byte("inline"))
