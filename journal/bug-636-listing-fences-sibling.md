@@ -7,6 +7,7 @@ The writer lost its unsaved writes and its lock, although nobody had requested i
 
 **Fix.** Those recalls fence nobody. The other callers of `startWatch` all serve a call that waits for that file.
 
-**Cost.** By reading, a remote `ls -l` now waits for the files of a silent mount one after another, as a local one does (bug 611).
+**Cost.** A remote `ls -l` now waits for the files of a silent mount one after another, as a local one does. The tester of the fix (a model) measured 62.8 s instead of 3.5 s
+for 20 such files. [Bug 611](bug-611-fence-per-fragment.md) shows that a shorter wait discards writes, so the fix stays.
 
 **Tests.** `TestListingDoesNotFenceTheWriterOfASibling` fails without the fix. `history/stat_of_sibling_fences_writer` passes, also with `--cut`.

@@ -27,6 +27,14 @@ func (local *replica) drawElectionTime(delay time.Duration) clock.Instant {
 	return node.now.Add(delay + preferredJitter/2 + time.Duration(node.random.Int64N(int64(electionJitter))))
 }
 
+// drawVoteDeadline is the election time while a vote is in progress. The candidate and then the voter each finish one batch and
+// write another. The shorter duration leaves a single stall out.
+func (local *replica) drawVoteDeadline() clock.Instant {
+	const batchCount = 4
+	durations := local.node.writer.recentDurations
+	return local.drawElectionTime(voteDelay + batchCount*min(durations[0], durations[1], logStallTimeout))
+}
+
 func (local *replica) withholdVote() {
 	local.voteTime = local.node.now.Add(voteDelay)
 	local.electionTime = local.drawElectionTime(voteDelay + local.node.getStarvationAllowance())
@@ -79,7 +87,7 @@ func (local *replica) admitVoteRequest(request *raftpb.Message) bool {
 		return false
 	}
 	if request.GetType() == raftpb.MsgVote && request.GetTerm() > local.term {
-		local.electionTime = max(local.electionTime, local.drawElectionTime(voteDelay))
+		local.electionTime = max(local.electionTime, local.drawVoteDeadline())
 	}
 	// Two candidates may have split the vote. One of them repeats its pre-vote early, which fails if the other has won.
 	if request.GetType() == raftpb.MsgVote && request.GetTerm() == local.term && local.role == raft.StateCandidate && local.id < request.GetFrom() {

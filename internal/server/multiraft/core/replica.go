@@ -199,7 +199,7 @@ func (local *replica) changeRole(role raft.StateType, leaderID uint64) {
 	case role == raft.StateLeader:
 		startLeader(local)
 	case role == raft.StateCandidate:
-		local.electionTime = local.drawElectionTime(voteDelay) // Votes wait for two disks.
+		local.electionTime = local.drawVoteDeadline()
 	}
 }
 

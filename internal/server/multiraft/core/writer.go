@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -13,6 +15,8 @@ type logWriter struct {
 	needsBatch bool       // the node record must be written even if queue is empty
 	isWriting  bool
 	startTime  clock.Instant // of the batch in flight
+	// recentDurations has those of the last two batches.
+	recentDurations [2]time.Duration
 }
 
 // replicaWrite is what a replica has yet to write.
@@ -136,6 +140,7 @@ func (local *replica) takeRecord() recordWrite {
 }
 
 func (node *Node) finishWrite(record *pb.RaftNodeRecord, writes []recordWrite, placement Placement) {
+	node.writer.recentDurations = [2]time.Duration{node.writer.recentDurations[1], node.now.Sub(node.writer.startTime)}
 	node.writer.isWriting = false
 	node.recordWriteDelay()
 	node.advanceIdentity(record)

@@ -228,3 +228,15 @@ func TestDegradedNodesLeadIfNoOtherCan(t *testing.T) {
 		site.waitForProgress(2 * time.Second)
 	})
 }
+
+func TestElectionEndsWhileAllDisksAreSlow(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 6)
+		for node := range uint32(3) {
+			site.GetMachine(node + 1).DiskLatency = Latency{Usual: 700 * time.Millisecond}
+		}
+		site.loop.RunFor(5 * time.Second)
+		site.findLeaseHolder(0).process.Machine.Crash()
+		site.waitUntil("group 0 has a leader", 15*time.Second, func() bool { return site.findLeaseHolder(0) != nil })
+	})
+}
