@@ -28,9 +28,11 @@ func TestQueueHoldsOneCopyOfARepeatedMessage(t *testing.T) {
 			receivedCounts[key]++
 		}
 	})
-	sendMessage := func(key uint64) {
-		sender.SendRepeated(2, pb.Class_CLASS_DEMAND, serviceCustom, append(binary.LittleEndian.AppendUint64(nil, key), testData[:messageLength]...), 0, key)
+	var payloads [messageCount + 1][]byte // The queue would drain while an allocation waits for the garbage collector.
+	for key := range payloads {
+		payloads[key] = append(binary.LittleEndian.AppendUint64(nil, uint64(key)), testData[:messageLength]...)
 	}
+	sendMessage := func(key uint64) { sender.SendRepeated(2, pb.Class_CLASS_DEMAND, serviceCustom, payloads[key], 0, key) }
 	for range copyCount {
 		for index := range uint64(messageCount) {
 			sendMessage(index + 1)
