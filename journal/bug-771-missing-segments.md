@@ -11,3 +11,6 @@ Refusing to start was rejected on paper: the node's other segments may have the 
 **Cost.** One `stat` per segment at the start, and a second pass over the rows if one is short. A segment of the right length with other content is still left to reads and the scrubber.
 
 **Tests** (Linux 7.3.0-fc-v892): `TestOpenQueuesMissingRecordsForRepair` and `operator/missing_segments_count_as_healthy` failed before. Its `--returned` guards the files that are put back.
+
+**Gap, fixed.** The tester of the fix (a model) put the files back after a crash and one start without them. That start had created each open segment empty and sealed it, so its last records
+were never indexed. An absent segment now stays open. `operator/returned_segments_lack_last_saves` fails without that.

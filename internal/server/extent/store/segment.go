@@ -181,6 +181,9 @@ func (store *Store) replayOpenSegments() error {
 	var replayErr error
 	err := rows.Visit(store.index, rows.MakeKey(prefixOpenSegment), rows.MakeKey(prefixOpenSegment+1), func(key []byte, indexedLength *rows.Number) bool {
 		segment := rows.GetKeyValue(key, 0)
+		if _, err := store.config.FileSystem.Stat(store.getSegmentPath(segment)); errors.Is(err, fs.ErrNotExist) {
+			return true // It stays open, so that its last records are indexed if the file is put back.
+		}
 		var length int64
 		if length, replayErr = store.replaySegment(segment, int64(*indexedLength)); replayErr == nil {
 			replayErr = store.sealSegment(segment, length)
