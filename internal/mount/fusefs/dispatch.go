@@ -158,6 +158,9 @@ func (fs *fileSystem) serveChecked(request request, serve func(*fileSystem, requ
 	if err := fs.checkLockOwner(request); err != nil {
 		return err
 	}
+	if err := fs.checkGitClean(request); err != nil {
+		return err
+	}
 	return serve(fs, request)
 }
 

@@ -62,7 +62,7 @@ type repositoryUsers struct {
 	isRefused map[processID]map[uint64]bool
 	// liveCount is the length of isRefused after the latest removal of ended processes.
 	liveCount int
-	// hasPartialRefs has the Git processes whose listing of refs was refused.
+	// hasPartialRefs has the Git processes that were refused in a listing of refs, or as in isTakenForAbsence.
 	hasPartialRefs map[processID]bool
 	// hasRefusals saves reads of /proc until the mount's first refusal.
 	hasRefusals atomic.Bool
@@ -129,13 +129,12 @@ func (fs *fileSystem) checkRepositoryRemoval(request request, name kernelcache.N
 	return nil
 }
 
-// isRemovalAfterRefusal covers the removals whose path names no repository. "git clean" would remove the files of a nested
-// repository that it could not recognise, and those of a .gitignore that it could not read.
+// isRemovalAfterRefusal covers the objects whose path names no repository.
 func (fs *fileSystem) isRemovalAfterRefusal(request request, name kernelcache.Name) (hasRefusal bool) {
 	if !fs.repositories.hasRefusals.Load() {
 		return false
 	}
-	if command := readGitCommand(request.Pid); command == "clean" || (command == "prune" || command == "repack") && fs.findRepository(name, prunedObject) != 0 {
+	if command := readGitCommand(request.Pid); (command == "prune" || command == "repack") && fs.findRepository(name, prunedObject) != 0 {
 		fs.repositories.useRefusals(request.Pid, func(isRefused map[uint64]bool) {
 			hasRefusal = slices.Contains(slices.Collect(maps.Values(isRefused)), true)
 		})

@@ -79,9 +79,33 @@ func (fs *fileSystem) isInRefListing(request request) bool {
 	return refsPathPattern.MatchString(path) && !isInPathStat(thread)
 }
 
+// discoveryPattern matches the paths by which Git searches for its repository. After an error, it would use the enclosing one.
+var discoveryPattern = regexp.MustCompile(`^/(.*/)?\.git(/(HEAD|commondir|objects|refs))?$`)
+
+// isTakenForAbsence reports whether the refusal of path misleads the Git command as that of a listing does.
+func isTakenForAbsence(command, path string) bool {
+	switch {
+	case command == "clean": // It would miss a nested repository or a .gitignore.
+	case command == "reset" && strings.Contains(path, "refs/heads/"): // It would take the branch for empty, and remove all tracked files.
+	case command == "stash" && strings.HasSuffix(path, "refs/stash"): // It would delete the earlier stashes.
+	default:
+		return command != "worktree" && discoveryPattern.MatchString(path)
+	}
+	return true
+}
+
+// checkGitClean fails the removals of "git clean" after a refusal, because that command may not read packed-refs.
+func (fs *fileSystem) checkGitClean(request request) error {
+	if (request.Opcode == fusedev.OpUnlink || request.Opcode == fusedev.OpRmdir) && fs.repositories.hasRefusals.Load() &&
+		readGitCommand(request.Pid) == "clean" && fs.repositories.isListingRefused(request.Pid) {
+		return errReferencesUnknown
+	}
+	return nil
+}
+
 // recordListingRefusal must precede the reply to a request that is refused.
 func (fs *fileSystem) recordListingRefusal(request request) {
-	if readGitCommand(request.Pid) == "" || !fs.isInRefListing(request) {
+	if command := readGitCommand(request.Pid); command == "" || !fs.isInRefListing(request) && !isTakenForAbsence(command, readFirstPath(procfs.Thread(request.Pid))) {
 		return
 	}
 	users, process := &fs.repositories, getCallerID(request.Pid)
