@@ -25,6 +25,7 @@ The first guess, a race in reading the caller's system call, was wrong.
 
 **Gaps**, found by the independent tester of this fix (a model). `git clean` was not marked if its repository is outside the mount, and still removed directories. `git reset --hard` used the enclosing repository after a refused `HEAD`,
 and took a refused branch for an empty one. `git stash` deleted its ref after a refused reflog. Those refusals now set the same mark (`guards/git_deletes_after_unguarded_refusal`), for which the mount must be able to read the caller's path.
+That tester also found a regression: below any directory with the name `refs`, each refusal counted as one in a listing (`guards/git_commit_fails_beside_unrelated_ref`).
 
 **What remains.** Git ignores errors in many functions, and these checks cover only the known cases. They cannot stop it from using an enclosing repository outside the mount. The mount cannot recognise Git behind Samba or outside its PID namespace, because those requests name no process of their own. If a repository has no `packed-refs`, and its own directory becomes unreachable
 during a listing, no lookup reaches the placeholder. That case follows from Git's source, and was not reproduced.

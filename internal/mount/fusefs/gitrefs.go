@@ -1,7 +1,9 @@
 package fusefs
 
 import (
+	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -61,22 +63,33 @@ func listsOnlyReplaceRefs(arguments []string) bool {
 	return false
 }
 
+// isRefsPath ignores the directories that path shares with workingDirectory, because a work tree can be below one with the name refs.
+func isRefsPath(path, workingDirectory string) bool {
+	for directory := workingDirectory; len(directory) > 1 && !strings.Contains(path, ".git/refs"); directory = filepath.Dir(directory) {
+		if relativePath, isBelow := strings.CutPrefix(path+"/", directory+"/"); isBelow {
+			return refsPathPattern.MatchString(relativePath)
+		}
+	}
+	return refsPathPattern.MatchString(path)
+}
+
 // isInRefListing reports whether the caller has a directory of refs open, or may be opening one. The read of a single ref begins with a stat.
 func (fs *fileSystem) isInRefListing(request request) bool {
 	thread := procfs.Thread(request.Pid)
 	path := readFirstPath(thread)
+	workingDirectory, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", thread)) // Without it, each name counts.
 	for _, openPath := range thread.IterateDescriptors {
 		if filepath.Base(openPath) == "refs" && filepath.Base(path) != "replace" && listsOnlyReplaceRefs(readArguments(request.Pid)) {
 			continue
 		}
-		if refsPathPattern.MatchString(openPath) && !strings.HasSuffix(openPath, ".lock") {
+		if isRefsPath(openPath, workingDirectory) && !strings.HasSuffix(openPath, ".lock") {
 			return true
 		}
 	}
 	if path == "" {
 		path, _ = fs.cache.GetKernelPath(request.NodeId)
 	}
-	return refsPathPattern.MatchString(path) && !isInPathStat(thread)
+	return isRefsPath(path, workingDirectory) && !isInPathStat(thread)
 }
 
 // discoveryPattern matches the paths by which Git searches for its repository. After an error, it would use the enclosing one.

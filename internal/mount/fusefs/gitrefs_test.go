@@ -73,3 +73,14 @@ func TestListsOnlyReplaceRefs(t *testing.T) {
 		}
 	}
 }
+
+func TestIsRefsPathIgnoresAncestorsOfWorkTree(t *testing.T) {
+	for path, expected := range map[string]bool{
+		"/show/refs/tools": false, "/show/refs/tools/.git/index": false, "/show/refs/log": false,
+		"/show/refs/tools/.git/refs": true, "/show/refs/mirror/refs/heads": true, "./refs/tags/": true,
+	} {
+		if actual := isRefsPath(path, "/show/refs/tools"); actual != expected {
+			t.Errorf("isRefsPath(%q) = %t, expected %t", path, actual, expected)
+		}
+	}
+}
