@@ -26,11 +26,12 @@ The first guess, a race in reading the caller's system call, was wrong.
 **Gaps**, found by the independent tester of this fix (a model). `git clean` was not marked if its repository is outside the mount, and still removed directories. `git reset --hard` used the enclosing repository after a refused `HEAD`,
 and took a refused branch for an empty one. `git stash` deleted its ref after a refused reflog. Those refusals now set the same mark (`guards/git_deletes_after_unguarded_refusal`), for which the mount must be able to read the caller's path.
 That tester also found a regression: below any directory with the name `refs`, each refusal counted as one in a listing (`guards/git_commit_fails_beside_unrelated_ref`).
+Another one (a model) found the same for a work tree's own `refs`, more commands that need no tags, and that a revision `:/text` needs all refs (`clients/git_refs_check_fails_unrelated_commands`).
 
 **What remains.** Git ignores errors in many functions, and these checks cover only the known cases. They cannot stop it from using an enclosing repository outside the mount. The mount cannot recognise Git behind Samba or outside its PID namespace, because those requests name no process of their own. If a repository has no `packed-refs`, and its own directory becomes unreachable
 during a listing, no lookup reaches the placeholder. That case follows from Git's source, and was not reproduced.
 
-**Cost.** While one ref is unreachable, each command that lists the refs fails, such as a push or fetch of another branch. One LOOKUP per use of `packed-refs`. After a mount's first refusal, two reads of `/proc` for that, and two per removal. Not measured.
+**Cost.** While one ref is unreachable, each command that lists the refs fails, such as a push or fetch of another branch. Without an entry of `refs` itself, so does each command that `omitsRefsEntry` does not know. One LOOKUP per use of `packed-refs`. After a mount's first refusal, two reads of `/proc` for that, and two per removal. Not measured.
 
 **Tests** (Linux 7.3.0-fc-v892): `TestGitCannotOpenPackedRefsAfterRefusedListing`, `TestGitCleanCannotRemoveAfterRefusal`, `guards/git_prune_check_gaps` and `guards/git_takes_refused_refs_for_absent`,
 whose first 11 cases all failed before. With `--container`, it is an expected failure.

@@ -60,7 +60,7 @@ func readFirstPath(thread procfs.Thread) string {
 		address = call.Arguments[1]
 	}
 	if path := readPath(thread, address); err == nil && path != "" {
-		return filepath.Base(path)
+		return path
 	}
 	return ""
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 // Git ignores each error while it lists its loose refs, and would report those refs as absent, or with their older packed values. It then
@@ -50,14 +51,25 @@ func parseGitCommand(arguments []string) string {
 	return ""
 }
 
-var refSetOptionPattern = regexp.MustCompile(`^--(all|bisect|branches|glob|remotes|stdin|tags)(=|$)`)
+var refSetOptionPattern = regexp.MustCompile(`^(expire|--(all|bisect|branches|glob|remotes|stdin|tags))(=|$)`)
 
-// listsOnlyReplaceRefs reports whether a Git command needs no listing but that of refs/replace. For that one, it calls stat(2) on each entry of refs.
-func listsOnlyReplaceRefs(arguments []string) bool {
+// commitSearchPattern matches a revision that Git searches from all refs.
+var commitSearchPattern = regexp.MustCompile(`(^|=|\.\.):/.`)
+
+// omitsRefsEntry reports whether a Git command does not list refs/entry, where "." is an unknown entry. To list refs/replace, it calls stat(2) on each one.
+func omitsRefsEntry(arguments []string, entry string) bool {
+	if entry == "replace" || slices.ContainsFunc(arguments, commitSearchPattern.MatchString) {
+		return false
+	}
 	switch parseGitCommand(arguments) {
-	case "add", "blame", "cat-file", "checkout", "commit", "grep", "ls-files", "ls-tree", "merge", "mv", "rebase", "reset", "restore", "rm", "stash", "status", "switch":
+	case "branch", "worktree":
+		return entry != "heads" && entry != "remotes" && entry != "."
+	case "tag":
+		return entry != "tags" && entry != "."
+	case "add", "am", "apply", "archive", "blame", "cat-file", "checkout", "commit", "grep", "ls-files", "ls-tree", "merge", "merge-base",
+		"mv", "rebase", "reset", "restore", "rm", "stash", "status", "switch":
 		return true
-	case "cherry-pick", "diff", "diff-index", "diff-tree", "log", "rev-list", "rev-parse", "revert", "show":
+	case "cherry-pick", "diff", "diff-index", "diff-tree", "format-patch", "log", "reflog", "rev-list", "rev-parse", "revert", "shortlog", "show":
 		return !slices.ContainsFunc(arguments, refSetOptionPattern.MatchString)
 	}
 	return false
@@ -65,7 +77,7 @@ func listsOnlyReplaceRefs(arguments []string) bool {
 
 // isRefsPath ignores the directories that path shares with workingDirectory, because a work tree can be below one with the name refs.
 func isRefsPath(path, workingDirectory string) bool {
-	for directory := workingDirectory; len(directory) > 1 && !strings.Contains(path, ".git/refs"); directory = filepath.Dir(directory) {
+	for directory := workingDirectory; len(directory) > 1; directory = filepath.Dir(directory) {
 		if relativePath, isBelow := strings.CutPrefix(path+"/", directory+"/"); isBelow {
 			return refsPathPattern.MatchString(relativePath)
 		}
@@ -73,23 +85,47 @@ func isRefsPath(path, workingDirectory string) bool {
 	return refsPathPattern.MatchString(path)
 }
 
+// isBelowOtherRefs reports whether request is in or below a directory with the name refs, but none of a repository that the caller has opened.
+func (fs *fileSystem) isBelowOtherRefs(request request) (isOther bool) {
+	nodeID := request.NodeId
+	if names := fs.cache.ListDentries(nodeID); !fragment.IsDirectory(request.id) && len(names) > 0 {
+		nodeID = names[len(names)-1].DirectoryNodeID
+	}
+	for _, ancestor := range fs.cache.ListAncestors(nodeID) {
+		if names := fs.cache.ListDentries(ancestor.NodeID); ancestor.Name == "refs" && len(names) > 0 {
+			parent := fs.cache.GetFragmentID(names[len(names)-1].DirectoryNodeID)
+			fs.repositories.useRefusals(request.Pid, func(isRefused map[uint64]bool) {
+				_, isRepository := isRefused[parent]
+				isOther = !isRepository
+			})
+			if !isOther {
+				break
+			}
+		}
+	}
+	return isOther
+}
+
 // isInRefListing reports whether the caller has a directory of refs open, or may be opening one. The read of a single ref begins with a stat.
 func (fs *fileSystem) isInRefListing(request request) bool {
 	thread := procfs.Thread(request.Pid)
 	path := readFirstPath(thread)
 	workingDirectory, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", thread)) // Without it, each name counts.
+	isGitRefsPath := func(path string) bool {
+		return strings.Contains(path, ".git/refs") || isRefsPath(path, workingDirectory) && !fs.isBelowOtherRefs(request)
+	}
 	for _, openPath := range thread.IterateDescriptors {
-		if filepath.Base(openPath) == "refs" && filepath.Base(path) != "replace" && listsOnlyReplaceRefs(readArguments(request.Pid)) {
+		if filepath.Base(openPath) == "refs" && omitsRefsEntry(readArguments(request.Pid), filepath.Base(path)) {
 			continue
 		}
-		if isRefsPath(openPath, workingDirectory) && !strings.HasSuffix(openPath, ".lock") {
+		if isGitRefsPath(openPath) && !strings.HasSuffix(openPath, ".lock") {
 			return true
 		}
 	}
 	if path == "" {
 		path, _ = fs.cache.GetKernelPath(request.NodeId)
 	}
-	return isRefsPath(path, workingDirectory) && !isInPathStat(thread)
+	return isGitRefsPath(path) && !isInPathStat(thread)
 }
 
 // discoveryPattern matches the paths by which Git searches for its repository. After an error, it would use the enclosing one.

@@ -26,6 +26,7 @@ func TestGitCannotOpenPackedRefsAfterRefusedListing(t *testing.T) {
 			{"git-push", ": <refs", unaffected},
 			{"git-commit", refusedCommand, unaffected},
 			{"git-commit", refusedCommand + " <refs", unaffected},
+			{"git-reset", refusedCommand + "/refs/heads/main", "01"},
 			{"rsync", refusedCommand + " <refs", unaffected},
 		} {
 			actual, err := mount.runAsProgram(test.program, "test -e packed-refs; : *; "+test.script+"; test -e packed-refs; printf $?; true <packed-refs; printf $?")
@@ -66,10 +67,13 @@ func TestParseGitCommand(t *testing.T) {
 	}
 }
 
-func TestListsOnlyReplaceRefs(t *testing.T) {
-	for arguments, expected := range map[string]bool{"git commit --all": true, "git log main": true, "git log --all": false, "git rev-list --tags=v*": false, "git tag": false} {
-		if actual := listsOnlyReplaceRefs(strings.Split(arguments, " ")); actual != expected {
-			t.Errorf("listsOnlyReplaceRefs(%q) = %t, expected %t", arguments, actual, expected)
+func TestGitCommandsThatOmitTags(t *testing.T) {
+	for arguments, expected := range map[string]bool{
+		"git commit --all": true, "git log main": true, "git log --all": false, "git rev-list --tags=v*": false, "git tag": false,
+		"git branch": true, "git reset --hard :/fix": false, "git reflog expire main": false,
+	} {
+		if actual := omitsRefsEntry(strings.Split(arguments, " "), "tags"); actual != expected {
+			t.Errorf("omitsRefsEntry(%q, tags) = %t, expected %t", arguments, actual, expected)
 		}
 	}
 }
