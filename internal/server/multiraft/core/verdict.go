@@ -150,9 +150,7 @@ func (node *Node) recordPeer(remote *peer, envelope *pb.RaftEnvelope) {
 		remote.objectingIncarnation = 0
 	}
 	if envelope.Incarnation > remote.record.Incarnation {
-		remote.record = DiskPosition{Incarnation: envelope.Incarnation}
-		remote.servedRecord, remote.hasNewDisk = remote.record, true
-		remote.isRecordChanged, node.writer.needsBatch = true, true
+		node.recordIncarnation(remote, envelope.Incarnation)
 	}
 	// A run is part of its disk's history only once it has written.
 	if envelope.Incarnation == remote.record.Incarnation && envelope.Generation > max(remote.record.Generation, envelope.StartGeneration) {
@@ -161,6 +159,20 @@ func (node *Node) recordPeer(remote *peer, envelope *pb.RaftEnvelope) {
 		if envelope.IsAdmitted {
 			remote.servedRecord = remote.record
 		}
+	}
+}
+
+func (node *Node) recordIncarnation(remote *peer, incarnation uint64) {
+	remote.record = DiskPosition{Incarnation: incarnation}
+	remote.servedRecord, remote.hasNewDisk = remote.record, true
+	remote.isRecordChanged, node.writer.needsBatch = true, true
+}
+
+// recordReplacement ends the agreement with a disk that the committed member has replaced. Only another node may have met the replacement.
+func (node *Node) recordReplacement(member *pb.RaftMember) {
+	if remote := node.getPeer(getNode(member.ReplicaId)); remote.record.Incarnation != emptyIncarnation && remote.record.Incarnation < member.Incarnation {
+		node.recordIncarnation(remote, member.Incarnation)
+		remote.acceptedRunID = 0
 	}
 }
 
