@@ -5,7 +5,10 @@ Undoing that while seoul was down removed seoul for good. `node remove` ended an
 
 **Cause.** Commands took numbers from the file alone, and a removal sends only a number.
 
-**Fix.** Each addition and removal first compares the file with the added nodes in the map of each reachable site, and is refused if a number has another name there. A refused addition no longer writes the file.
+**Fix.** Each addition and removal first compares the file with the added nodes in the map of each reachable site, and is refused if a number has only other names there. A refused addition no longer writes the file.
+
+My first version refused if any site had another name. The independent tester of these fixes (a model) added two nodes at once from two copies of the file. The sites then disagreed, and every command was refused,
+also `site remove` of a lost site (`operator/additions_in_cut_block_membership_commands`). A removal of such a number applies to both of its half-added members.
 
 **Cost.** One status query per command, up to 6 s if a site is silent.
 

@@ -6,7 +6,9 @@
 A `site add` that has failed at one site leaves the same state there.
 
 **Fix.** A site knows the sites for which its nodes report a link. `status` shows a site as `unknown to` each serving site that does not, with the remedy.
-`site accept-disks`, which the added site needs anyway, then announces it to those, and announces to it the sites that it lacks.
+`site accept-disks`, which the added site needs anyway, then announces it to those.
+My first version also told the accepted site of the sites that it lacked. The independent tester of these fixes (a model) showed that such a site then returned on its abandoned disks, and suspended
+the restored one (`operator/acceptance_announces_abandoned_site`). Unannounced, it serves its abandoned files to its own mounts until it is emptied, as in [bug 106](bug-106-old-disks.md).
 
 Rejected: letting a node add any site whose certificate it accepts. It would lack the addresses, and `site add` needs an administrator.
 

@@ -60,8 +60,8 @@ func TestSiteThatAnotherLacksIsReportedAndAnnounced(t *testing.T) {
 		if err := client.CompleteAddition(t.Context(), acceptedSite); err != nil {
 			t.Fatal(err)
 		}
-		if output := formatClusterStatus(t, client); strings.Contains(output, "unknown to") {
-			t.Errorf("a site is unknown after the acceptance of site %d:\n%s", acceptedSite, output)
+		if output := formatClusterStatus(t, client); strings.Contains(output, "unknown to") != (acceptedSite == 1) {
+			t.Errorf("expected that only its own acceptance announces seoul. After that of site %d:\n%s", acceptedSite, output)
 		}
 	}
 }

@@ -15,10 +15,10 @@ import (
 func (client *Client) ReconcileClusterFile(ctx context.Context, file *cluster.Config) (restoredNames []string, err error) {
 	for {
 		sites, previousCount := client.GetStatus(ctx).Sites, len(restoredNames)
+		if err := checkAddedNodes(file, sites); err != nil {
+			return nil, err
+		}
 		for _, site := range sites {
-			if err := checkAddedNodes(file, site); err != nil {
-				return nil, err
-			}
 			names, err := client.revertRemovals(ctx, file, site, getReportedRemovals(sites))
 			if err != nil {
 				return nil, err
@@ -43,15 +43,25 @@ func getReportedRemovals(sites []SiteStatus) (siteMask uint32) {
 	return siteMask
 }
 
-func checkAddedNodes(file *cluster.Config, status SiteStatus) error {
-	const format = "%s number %d belongs to %q at %s, and to %q in the cluster file: use the current cluster file"
-	for _, added := range status.Map.GetAddedNodes() {
-		node, nodeSite := file.GetNode(added.Number)
-		if site := file.GetSite(added.Site); node == nil && site != nil && site.Name != added.SiteName {
-			return fmt.Errorf(format, "site", added.Site, added.SiteName, status.Name, site.Name)
+// checkAddedNodes accepts a number that any of sites uses as file does. Concurrent additions can give it two names, and only a removal ends that.
+func checkAddedNodes(file *cluster.Config, sites []SiteStatus) error {
+	const format = "%s number %d belongs to %q in the cluster, and to %q in the cluster file: use the current cluster file"
+	var addedNodes []*pb.AddedNode
+	for _, site := range sites {
+		addedNodes = append(addedNodes, site.Map.GetAddedNodes()...)
+	}
+	isNodeConfirmed, isSiteConfirmed := map[uint32]bool{}, map[uint32]bool{}
+	for _, added := range addedNodes {
+		if node, site := file.GetNode(added.Number); node != nil && node.Name == added.Name && site.Number == added.Site {
+			isNodeConfirmed[added.Number], isSiteConfirmed[added.Site] = true, true
 		}
-		if node != nil && (node.Name != added.Name || nodeSite.Number != added.Site) {
-			return fmt.Errorf(format, "node", added.Number, added.Name, status.Name, node.Name)
+	}
+	for _, added := range addedNodes {
+		if node, _ := file.GetNode(added.Number); node != nil && !isNodeConfirmed[added.Number] {
+			return fmt.Errorf(format, "node", added.Number, added.Name, node.Name)
+		}
+		if site := file.GetSite(added.Site); site != nil && site.Name != added.SiteName && !isSiteConfirmed[added.Site] {
+			return fmt.Errorf(format, "site", added.Site, added.SiteName, site.Name)
 		}
 	}
 	return nil

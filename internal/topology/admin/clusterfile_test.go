@@ -86,3 +86,13 @@ func TestRemovalThatOnlyTheClusterFileHasIsNotSent(t *testing.T) {
 		t.Errorf("the removed sites are %#x with error %v, expected only site 3", committed.RemovedSites, err)
 	}
 }
+
+func TestNumberThatSitesDisagreeOnBlocksNoCommand(t *testing.T) {
+	sites := []SiteStatus{
+		{Map: &pb.SiteMap{AddedNodes: []*pb.AddedNode{{Site: 3, SiteName: "seoul", Number: 5, Name: "seoul-1"}}}},
+		{Map: &pb.SiteMap{AddedNodes: []*pb.AddedNode{{Site: 3, SiteName: "paris", Number: 5, Name: "paris-1"}}}},
+	}
+	if err := checkAddedNodes(buildClusterFile(), sites); err != nil {
+		t.Error(err)
+	}
+}

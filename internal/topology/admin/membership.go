@@ -77,13 +77,11 @@ func (client *Client) AnnounceSite(ctx context.Context, receiver uint32, site *c
 	return client.changeMembership(ctx, receiver, buildAddition(site, site.Nodes...))
 }
 
-// CompleteAddition announces site to each serving site that lacks it, and those that it lacks to site.
+// CompleteAddition announces site to each serving site that lacks it.
 func (client *Client) CompleteAddition(ctx context.Context, site uint32) (err error) {
 	for _, receiver := range client.GetStatus(ctx).Sites {
-		for _, announced := range client.GetConfig().Sites {
-			if (receiver.Number == site || announced.Number == site) && receiver.lacksSite(announced.Number) {
-				err = errors.Join(err, client.AnnounceSite(ctx, receiver.Number, &announced))
-			}
+		if announced := client.GetConfig().GetSite(site); announced != nil && receiver.lacksSite(site) {
+			err = errors.Join(err, client.AnnounceSite(ctx, receiver.Number, announced))
 		}
 	}
 	return err
