@@ -44,3 +44,6 @@ If such a reply changes the size, `truncate_pagecache` follows a few instruction
 
 **What remains.** With `--read-only`, the mapping still shows zeros if the READ outlasts the recall's wait of 500 ms. Withholding that reply too would fail each cached `read` of a changed file on such a mount, so it was not built.
 Opening the file with `O_RDWR` during the stall lost nothing in 2 runs.
+
+The independent tester of this fix (a model) found that it also failed each `fstat` of an unmapped file after another mount's `chmod` or `link` (`fstat_fails_after_lazy_unmount.py`). That part was undone.
+By the code, such an `fstat` that stalls until the file's first page fault can therefore still lose an append.

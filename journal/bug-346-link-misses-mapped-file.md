@@ -9,7 +9,10 @@ No `link` failed in those runs, because its lookup, or the permission check of `
 The first case probably needs two races: the `open` of the mapping process stores the count, and a recall makes the kernel ignore the correction. That was not reproduced; `link_misses_file_beside_first_fault.py` has its load, and mostly passes.
 
 **Fix.** A reply to `stat` cannot carry one more link, since the caller sees it. So the kernel is made to ignore a reply with the lower count while the `unlink`, or a `rename` over that name, is unanswered or its thread has not run since.
-The subtraction makes it ignore all outstanding replies anyway, so this adds no new state. It was a wrong guess that a request had to report the subtraction: the thread does not sleep before it.
+The subtraction makes it ignore all outstanding replies anyway. It was a wrong guess that a request had to report the subtraction: the thread does not sleep before it.
+
+The independent tester of this fix (a model) found a regression: while an `unlink` waited in a cut, the kernel also ignored another mount's `chmod` (`pending_unlink_keeps_old_mode.py`).
+New permissions now end the ordering, so `link` can still fail beside them.
 
 **Cost.** The first such reply after the removal of one of several names reads `/proc`, and waits up to 20 ms for a thread without a processor. Not measured.
 

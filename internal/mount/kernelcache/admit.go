@@ -165,7 +165,8 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 			return errChangeDelayed
 		}
 	}
-	if mayLower && hasStorers { // If the lookups fail, this reply must not lower the size instead: it could zero a later page.
+	// If the lookups fail, this reply must not lower the size instead: it could zero a later page. That fails no stat of a file that has had none.
+	if mayLower && (hasStorers && use == SizeFromKernel || cache.MayHaveStores(file)) {
 		receivedAt = 0
 	}
 	switch {

@@ -90,11 +90,21 @@ func (sent *sentAttributes) hasPermissions(attributes *volume.Attributes) bool {
 		(sent.linkCount >= attributes.LinkCount || fragment.IsDirectory(attributes.ID))
 }
 
+// mayLackPermissions reports whether the permissions of attributes are new to the kernel, or were in a reply that it may have just ignored.
+func (sent *sentAttributes) mayLackPermissions(attributes *volume.Attributes) bool {
+	return sent.permissions != getPermissions(attributes) || sent.skipped != permissions{} || sent.hasUnsettledPermissions()
+}
+
+func (sent *sentAttributes) hasUnsettledPermissions() bool {
+	return sent.isUnconfirmed && getNow() < sent.permissionsSettleAt
+}
+
 // BeginUnlink precedes the removal of a name of id, which may be 0. A count from then on may lack that name before the kernel subtracts it.
 // Unless the result is nil, its RecordReply must follow.
 func (cache *Cache) BeginUnlink(id uint64, thread uint32) (call *LockedCall) {
 	cache.updateNode(id, func(node *node) {
-		if node.sent.unlinkedUntil = getNow().addDuration(contentionDuration); node.sent.repliedLinkCount > 1 && !fragment.IsDirectory(id) {
+		node.sent.unlinkedUntil = getNow().addDuration(contentionDuration)
+		if node.sent.repliedLinkCount > 1 && !fragment.IsDirectory(id) && !node.sent.hasUnsettledPermissions() {
 			call = &LockedCall{thread: procfs.Thread(thread)}
 			node.sent.unlink = &pendingUnlink{call, node.sent.repliedLinkCount}
 		}

@@ -68,6 +68,9 @@ func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) 
 		if !grant.recordSize(nodeID, &node.pages, attributes.Size) {
 			return
 		}
+		if node.sent.mayLackPermissions(attributes) {
+			node.sent.unlink = nil // The kernel must store them, even at the risk of a low link count.
+		}
 		if unlink := node.sent.unlink; unlink != nil && attributes.LinkCount < unlink.linkCount {
 			overtaken = unlink
 		}

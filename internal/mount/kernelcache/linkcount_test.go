@@ -63,4 +63,9 @@ func TestKernelIgnoresALinkCountThatOvertakesAnUnlink(t *testing.T) {
 	checkReply("during the unlink", 1, 1)
 	call.RecordReply()
 	checkReply("after the unlink", 1, 0)
+	checkReply("after a link", 2, 0)
+	file.cache.BeginUnlink(file.id, 0)
+	file.cache.updateNode(file.id, func(node *node) { node.sent.permissions.mode |= 0o700 })
+	checkReply("with a new mode", 1, 0)
+	checkReply("with that mode again", 1, 0)
 }
