@@ -1,4 +1,4 @@
-# Bug 771: a node without its segment files counted as healthy
+# Bug 771: a node without its segment files counted as healthy (fixed in part)
 
 **Found by** the independent tester of the operator's tools (a model), as a lead: without `extents/segments` a node started, `status` said `healthy`, and `fsck` failed.
 Doing that to each node in turn, with the documented wait for `healthy` in between, lost the file data.
@@ -13,4 +13,7 @@ Refusing to start was rejected on paper: the node's other segments may have the 
 **Tests** (Linux 7.3.0-fc-v892): `TestOpenQueuesMissingRecordsForRepair` and `operator/missing_segments_count_as_healthy` failed before. Its `--returned` guards the files that are put back.
 
 **Gap, fixed.** The tester of the fix (a model) put the files back after a crash and one start without them. That start had created each open segment empty and sealed it, so its last records
-were never indexed. An absent segment now stays open. `operator/returned_segments_lack_last_saves` fails without that.
+were never indexed. A segment that is absent, or shorter than its indexed records, now stays open. `operator/returned_segments_lack_last_saves` fails without that.
+
+**Open.** An open segment that is truncated after its last indexed record has the same bytes as one whose later writes a power loss has prevented, so it is sealed.
+If all replicas start on such copies, the intact files do not bring those records back. Replaying the tails of sealed segments was not tried. `--short` is the expected failure; it failed in 1 of 2 runs.

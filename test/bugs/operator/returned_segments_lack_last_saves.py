@@ -1,11 +1,11 @@
 """Files that were saved just before a crash stay unreadable after the segment files are put back, as docs/operations.md advises. `status` says healthy.
 
 All nodes are killed, and start once without extents/segments, as if that volume was not mounted yet. Then they get the intact files back.
---control restarts them with the segments. --idle waits 10 s before the crash.
+--control restarts them with the segments. --idle waits 10 s before the crash. --short starts on truncated copies instead.
 """
 from operator_common import *
 
-FILE_COUNT = 40
+FILE_COUNT = 100
 
 
 def check_returned_segments(cluster):
@@ -21,6 +21,10 @@ def check_returned_segments(cluster):
     cluster.stop_mount("writer", signal.SIGKILL)
     for directory in directories:
         (directory / "segments").rename(directory / "moved")
+        if "--short" in sys.argv:
+            copy_directory(directory / "moved", directory / "segments")
+            for path in (directory / "segments").iterdir():
+                os.truncate(path, path.stat().st_size // 4)
     cluster.start_nodes(*names)
     wait_until(lambda: cluster.describe_site("tokyo") == "serves", "tokyo serves")
     time.sleep(2)

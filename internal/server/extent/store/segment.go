@@ -152,9 +152,8 @@ func (store *Store) sealSegment(segment uint64, length int64) error {
 	})
 }
 
-// markMissingRecords marks the replicas as damaged that are beyond the end of a segment, or in an absent one, as after an
-// interrupted copy of the directory. Otherwise they would count as durable until a read or the scrubber reaches them.
-func (store *Store) markMissingRecords(expectedLengths map[uint64]int64) error {
+// findShortSegments returns the lengths of the segments that are absent or below expectedLengths, as after an interrupted copy of the directory.
+func (store *Store) findShortSegments(expectedLengths map[uint64]int64) map[uint64]int64 {
 	shortLengths := map[uint64]int64{}
 	for segment, expectedLength := range expectedLengths {
 		// Any other error is no proof of a loss.
@@ -164,6 +163,12 @@ func (store *Store) markMissingRecords(expectedLengths map[uint64]int64) error {
 			shortLengths[segment] = info.Size()
 		}
 	}
+	return shortLengths
+}
+
+// markMissingRecords marks the replicas as damaged that end beyond shortLengths. Otherwise they would count as durable until a
+// read or the scrubber reaches them.
+func (store *Store) markMissingRecords(shortLengths map[uint64]int64) error {
 	if len(shortLengths) == 0 {
 		return nil
 	}
@@ -177,11 +182,12 @@ func (store *Store) markMissingRecords(expectedLengths map[uint64]int64) error {
 	return errors.Join(err, markErr)
 }
 
-func (store *Store) replayOpenSegments() error {
+func (store *Store) replayOpenSegments(shortLengths map[uint64]int64) error {
 	var replayErr error
 	err := rows.Visit(store.index, rows.MakeKey(prefixOpenSegment), rows.MakeKey(prefixOpenSegment+1), func(key []byte, indexedLength *rows.Number) bool {
 		segment := rows.GetKeyValue(key, 0)
-		if _, err := store.config.FileSystem.Stat(store.getSegmentPath(segment)); errors.Is(err, fs.ErrNotExist) {
+		_, isShort := shortLengths[segment]
+		if _, err := store.config.FileSystem.Stat(store.getSegmentPath(segment)); isShort || errors.Is(err, fs.ErrNotExist) {
 			return true // It stays open, so that its last records are indexed if the file is put back.
 		}
 		var length int64

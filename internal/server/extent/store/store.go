@@ -156,10 +156,11 @@ func (store *Store) recoverState() error {
 	if err := store.startIncarnation(); err != nil {
 		return err
 	}
-	if err := store.replayOpenSegments(); err != nil {
+	shortLengths := store.findShortSegments(segmentLengths)
+	if err := store.replayOpenSegments(shortLengths); err != nil {
 		return err
 	}
-	if err := store.markMissingRecords(segmentLengths); err != nil {
+	if err := store.markMissingRecords(shortLengths); err != nil {
 		return err
 	}
 	return store.SyncIndex()
