@@ -14,7 +14,7 @@
 | A new descriptor gets `EIO` long after a loss of stores | Inferred from the logs of `mixed`: the kernel writes back through a handle that has failed for good, and that counts as a new loss. | Not tried. It ends when the old descriptors are closed and unmapped. | |
 | `pwrite` gives `EINTR`, or io_uring `EAGAIN` | It may be an overtaken `RWF_APPEND`. | Not fixed; see bug 305. | |
 | `SEEK_END` fails after `umount -l` | The mount looks up names through its mount point. | Fixed for a mount by root: it uses a clone from `open_tree`. That keeps the connection alive, so it is closed 50 ms after the last file. A descriptor of the root itself would make `umount` fail after a `close`, whose RELEASE is asynchronous. Without that clone, the mount walks up from the working directory of any process in it. The error remains if there is neither: a file leads to no directory, and without root only a descriptor, which makes the mount busy, outlasts the unmount. | `TestSeekToTheEndFollowsARemoteChangeAfterALazyUnmount`, `TestSeekToTheEndWorksOnAFileThatWasOpenedAfterALazyUnmount` |
-| A cached read gives `EIO` beside its own mount's truncations | The notification with which a `read` or `stat` raises the size was delayed until after the truncation's reply. The kernel ignores each lower size while the truncation waits for the READ. | Fixed in part. The reply waits for those notifications, for at most 250 ms, since one can be waiting for a READ. A `stat` that the truncation has overtaken is repeated. With eight copies on four busy cores, 2 of 48 runs had such a READ before, and 0 of 360 after (7.3.0-fc-v892). By the code, an overtaken `open` can still send the old size. It cannot fetch again, and delaying its notification would expose padding (313). | `TestOpenDescriptorsSeeLocalRewrites`, `TestTruncationWaitsForANotificationOfTheOldSize`, `TestStatThatATruncationHasOvertakenIsRepeated` |
+| A cached read gives `EIO` beside its own mount's truncations | The notification with which a `read` or `stat` raises the size was delayed until after the truncation's reply. The kernel ignores each lower size while the truncation waits for the READ. | Fixed in part. The reply waits for those notifications, for at most 250 ms, since one can be waiting for a READ. It does not wait if it holds that READ itself: the independent tester of this fix (a model) found that this stalled one truncation in three to five (`truncation_stalls_beside_stat_and_mapping.py`). A `stat` that the truncation has overtaken is repeated. With eight copies on four busy cores, 2 of 48 runs had such a READ before, and 0 of 360 after (7.3.0-fc-v892). By the code, an overtaken `open` can still send the old size. It cannot fetch again, and delaying its notification would expose padding (313). | `TestOpenDescriptorsSeeLocalRewrites`, `TestTruncationWaitsForANotificationOfTheOldSize`, `TestStatThatATruncationHasOvertakenIsRepeated` |
 | A killed mount may not exit | | Not tried. | |
 
 ## A page fault was still refused after a heal

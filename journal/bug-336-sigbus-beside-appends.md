@@ -28,3 +28,8 @@ Traces of `truncation_beside_write_gives_sigbus.py` on four busy cores showed tw
 | The READ's result was older than the lookup, and already outdated. | It is repeated instead of failing. | `TestReadThatIsOlderThanALookupIsRepeated` |
 
 A READ failed in 2 of 6 runs before, and in 0 of 9 after. It still fails if the mount is delayed beyond that wait, or if the lease ends during it, so the script remains an expected failure.
+
+## Beside the mount's own appends
+
+Traces of `mapping_gets_sigbus_beside_appends.py` showed an append that took effect during a lookup, because a write did not wait for lookups once a recall had begun. It now waits, for at most 2 s, while the recalled lease lasts.
+On four busy cores, 4 of 6 runs had one `SIGBUS` before, and 0 of 12 after. The test is `TestWriteWaitsForALookupDuringARecall`.

@@ -123,6 +123,11 @@ func (pages *pageState) areFillsHeld() bool {
 	return isHeld && !pages.size.isDraining
 }
 
+// hasHeldFillAt reports whether a READ that includes offset is waiting for a truncation.
+func (pages *pageState) hasHeldFillAt(offset uint64) bool {
+	return pages.areFillsHeld() && slices.ContainsFunc(pages.fills, func(current *fill) bool { return current.start <= offset && offset < current.end })
+}
+
 // isRecallBlocked reports whether a recall is waiting for a truncation that needs a READ.
 func (pages *pageState) isRecallBlocked() bool {
 	return pages.isFinishingLookups && pages.isResizeBlocked
@@ -260,7 +265,7 @@ func (cache *Cache) MarkAfterTruncation(file uint64, call *LockedCall, size uint
 	})
 	// A larger size that follows the reply has the effect of such a marker. A notification that waits for a READ has stored its size.
 	cache.waitWhile(file, ReplyMargin, func(pages *pageState) bool {
-		return slices.ContainsFunc(pages.size.pendingRaises, func(raisedSize uint64) bool { return raisedSize > size })
+		return slices.ContainsFunc(pages.size.pendingRaises, func(raisedSize uint64) bool { return raisedSize > size && !pages.hasHeldFillAt(raisedSize-1) })
 	})
 	return cache.markIfContended(file, imposed)
 }

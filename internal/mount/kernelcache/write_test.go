@@ -195,3 +195,15 @@ func TestPreviousSizeStaysReadableUnlessTheWriteIsCommitted(t *testing.T) {
 		t.Error("MayHaveReadSize(100) is true after RecordCommit, expected false")
 	}
 }
+
+func TestWriteWaitsForALookupDuringARecall(t *testing.T) {
+	file := openLeasedFile(100)
+	file.cache.updateNode(file.id, func(node *node) {
+		node.pages.recalledExpiry, node.pages.expiry, node.pages.size.pendingLookupCount = node.pages.expiry, 0, 1
+	})
+	start := time.Now()
+	time.AfterFunc(settleDuration, func() { file.cache.updateNode(file.id, func(node *node) { node.pages.size.pendingLookupCount = 0 }) })
+	if file.cache.BeginWrite(file.id, 0, 100, 10, true).PrepareWrite(); time.Since(start) < settleDuration {
+		t.Error("the append may take effect during the lookup, expected it to wait")
+	}
+}

@@ -117,6 +117,9 @@ func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source
 		return syscall.EINVAL
 	}
 	return volume.changeNames(ctx, []Name{source, target}, func(current []nameState, isRetry bool) error {
+		if source == target { // Another mount can replace the name between its two reads.
+			current[1] = current[0]
+		}
 		rename := &pb.Rename{
 			SourceDirectory: source.Directory, Source: current[0].entry, TargetDirectory: target.Directory, Target: current[1].entry,
 			Exchange: flags == unix.RENAME_EXCHANGE, ReplacesAnyFile: flags == 0 && !fragment.IsDirectory(current[0].entry.Child),
