@@ -46,4 +46,4 @@ If such a reply changes the size, `truncate_pagecache` follows a few instruction
 Opening the file with `O_RDWR` during the stall lost nothing in 2 runs.
 
 The independent tester of this fix (a model) found that it also failed each `fstat` of an unmapped file after another mount's `chmod` or `link` (`fstat_fails_after_lazy_unmount.py`). That part was undone.
-By the code, such an `fstat` that stalls until the file's first page fault can therefore still lose an append.
+The same tester showed that a stalled `fstat` loses the append too (`--fstat`). The kernel now ignores that reply, unless it has new permissions or more links. With `--fstat --chmod`, the append is therefore still lost.

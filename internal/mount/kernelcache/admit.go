@@ -166,7 +166,7 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 		}
 	}
 	// If the lookups fail, this reply must not lower the size instead: it could zero a later page. That fails no stat of a file that has had none.
-	if mayLower && (hasStorers && use == SizeFromKernel || cache.MayHaveStores(file)) {
+	if mayLower && (hasStorers && (use == SizeFromKernel || mayIgnore) || cache.MayHaveStores(file)) {
 		receivedAt = 0
 	}
 	switch {

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """X1: rename(x, x) gives EINVAL while another mount replaces x by a rename. With --control, the same mount replaces it."""
-import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from core_common import get_outcome

@@ -3,6 +3,7 @@
 
 The reply to a SEEK_END then lowers the kernel's size. Its thread stalls until the file's first page fault has begun, and
 zeroes that page beyond the old size.
+With --fstat, that call stalls instead. With --chmod, the other mount also changes the mode.
 With --read-only, the file is opened with O_RDONLY, and only the mapping has the zeros. With --control, the mount is not unmounted.
 """
 import mmap, os, sys, time
@@ -24,10 +25,13 @@ def check_append(simulation, is_control):
         assert libc.umount2(os.fsencode(simulation.get_mount_point("tokyo-1")), MNT_DETACH) == 0, "umount2 failed"
     with owner_path.open("ab") as appender:
         appender.write(b"a")
+    if "--chmod" in sys.argv:
+        owner_path.chmod(0o666)
     simulation.run_sim("link", "vancouver", "tokyo", "--rtt", f"{stall_common.RTT_MS}ms")
     time.sleep(1)  # The timeout of the old attributes ends.
+    stalled_call = (os.fstat, file.descriptor) if "--fstat" in sys.argv else (os.lseek, file.descriptor, 0, os.SEEK_END)
     stall_time = time.monotonic() + stall_common.RTT_MS / 2000
-    with ThreadPoolExecutor(1) as executor, stall_common.stall_call(lambda: get_outcome(os.lseek, file.descriptor, 0, os.SEEK_END), lambda: time.monotonic() > stall_time):
+    with ThreadPoolExecutor(1) as executor, stall_common.stall_call(lambda: get_outcome(*stalled_call), lambda: time.monotonic() > stall_time):
         executor.submit(lambda: file.read_range("mmap", SIZE - 1, 1) if IS_READ_ONLY else file.write_range("mmap", SIZE - 1, b"S"))
         time.sleep(0.05)
         with owner_path.open("ab") as appender:
