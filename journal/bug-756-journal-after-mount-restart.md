@@ -5,7 +5,10 @@
 **Cause.** The lock ended with the old mount. SQLite created its journal by path in the new one, which had no record of the lock for the check of [743](bug-743-journal-of-lost-lock.md). The next reader rolled those outdated pages back.
 
 **Fix** (`fusefs/formermount.go`). If a process opens a journal or log for writing, or removes it, without a lock on its database here, the mount lists its descriptors.
-One with the database's name whose `statfs` gives `ENOTCONN` makes the call fail. For a super-journal, any such journal does.
+A writable one on another device with the database's name and inode number makes the call fail. For a super-journal, any journal in a detached mount does; no script covers that.
+
+**What failed first**, found by the independent tester of this fix (a model). It compared only names, and required `ENOTCONN` from `statfs`. That failed unrelated files (`clients/former_mount_check_fails_unrelated_files`),
+blocked on a paused mount, and missed one that still ran after `umount --lazy` (`clients/sqlite_undoes_commit_after_lazy_unmount`).
 
 **What remains.** The descriptors of an untraceable caller are unknown, so the same fix fails with `--untraceable`. Its requests are then those of a correct connection that takes no `fcntl` lock,
 as with `nolock=1` or the VFS `unix-dotfile`, or of a restore with `cp`. Refusing each journal without a lock would break those.

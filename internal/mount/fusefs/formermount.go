@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
@@ -19,7 +17,7 @@ import (
 // An SQLite connection can outlive its mount, with which its lock has ended. It reaches its journal by path, and so through the next
 // mount, which has no record of that lock (journal/bug-756-journal-after-mount-restart.md).
 
-var errFormerMount = fmt.Errorf("the process has the journal's database open in a mount that has ended: %w", syscall.EIO)
+var errFormerMount = fmt.Errorf("the process has the journal's database open in another mount: %w", syscall.EIO)
 
 // checkFormerMount takes an OPEN, a CREATE or an UNLINK.
 func (fs *fileSystem) checkFormerMount(request request) error {
@@ -37,24 +35,36 @@ func (fs *fileSystem) checkFormerMount(request request) error {
 		names = append(names, request.getKernelName(name.Name))
 	}
 	for _, name := range names {
-		isCounterpart := isJournalName
-		if database := getDatabaseName(name.Name); database != "" {
-			isCounterpart = func(openName string) bool { return openName == database }
-		} else if !superJournalPattern.MatchString(name.Name) {
-			continue
-		}
-		if !slices.ContainsFunc(fs.listProtectingLocks(name), request.holdsLock) && fs.hasDisconnectedFile(procfs.Thread(request.Pid), isCounterpart) {
+		if (getDatabaseName(name.Name) != "" || superJournalPattern.MatchString(name.Name)) &&
+			!slices.ContainsFunc(fs.listProtectingLocks(name), request.holdsLock) && fs.hasFormerConnection(procfs.Thread(request.Pid), name) {
 			return errFormerMount
 		}
 	}
 	return nil
 }
 
-// hasDisconnectedFile reports whether thread has a descriptor in a FUSE mount that has ended, with a base name that isSelected accepts.
-func (fs *fileSystem) hasDisconnectedFile(thread procfs.Thread, isSelected func(name string) bool) bool {
+// hasFormerConnection reports whether thread has the database of journal open for writing in another mount. For a super-journal, any
+// journal in a detached mount counts. It sends no request to that mount, which may be paused.
+func (fs *fileSystem) hasFormerConnection(thread procfs.Thread, journal kernelcache.Name) bool {
+	database := getDatabaseName(journal.Name)
 	for descriptor, path := range thread.IterateDescriptors {
-		if isSelected(filepath.Base(strings.TrimSuffix(path, " (deleted)"))) && fs.isForeignDescriptor(thread, descriptor) &&
-			errors.Is(unix.Statfs(fmt.Sprintf("/proc/%d/fd/%d", thread, descriptor), new(unix.Statfs_t)), syscall.ENOTCONN) {
+		name := filepath.Base(strings.TrimSuffix(path, " (deleted)"))
+		if isSelected := name == database || database == "" && isJournalName(name); !isSelected || !fs.isForeignDescriptor(thread, descriptor) {
+			continue
+		}
+		if _, flags, _ := thread.ReadDescriptor(descriptor); flags&syscall.O_ACCMODE != syscall.O_RDWR {
+			continue
+		}
+		status, err := thread.StatDescriptor(descriptor)
+		if err != nil {
+			continue
+		}
+		if database == "" {
+			mounts, err := thread.ReadFile("mountinfo")
+			if err == nil && status.Dev_major == 0 && status.Mnt_id != 0 && !strings.Contains("\n"+mounts, fmt.Sprintf("\n%d ", status.Mnt_id)) {
+				return true
+			}
+		} else if entry, err := fs.backend.Lookup(uninterruptible, fs.cache.GetFragmentID(journal.DirectoryNodeID), database); err != nil || entry.Attributes.ID == status.Ino {
 			return true
 		}
 	}

@@ -47,7 +47,7 @@ type sharedLock struct {
 	handle          Handle
 	owner           uint64
 	thread, process uint32
-	// eventNumber is that of the lock, or of the repetition by recoveringThread. Only later refusals count.
+	// eventNumber is that of the lock, or of endRecoveryRefusal. Only later refusals count.
 	eventNumber atomic.Uint64
 	// firstLockTime is since when the database has had a lock of any owner.
 	firstLockTime clock.Instant
@@ -55,8 +55,8 @@ type sharedLock struct {
 	isVerified atomic.Bool
 	// isJournalKnown states that a LOOKUP of the journal has succeeded under the lock.
 	isJournalKnown atomic.Bool
-	// recoveringThread is the one whose stat of the journal was refused under the exclusive lock, until it has repeated that, or 0.
-	recoveringThread atomic.Uint32
+	// recoveringThread is the one whose stat of the journal was refused under the exclusive lock, until endRecoveryRefusal, or nil.
+	recoveringThread atomic.Pointer[uint32]
 	// upgradeNumber is the event of the latest upgrade to an exclusive lock, or 0. It requires journalChecks.mutex.
 	upgradeNumber uint64
 	// isUnlocked states that the record only protects the journals. It requires journalChecks.mutex.
@@ -84,10 +84,17 @@ func (fs *fileSystem) recordJournalLookup(thread uint32, name kernelcache.Name) 
 	if isJournalName(name.Name) {
 		for _, lock := range fs.listProtectingLocks(name) {
 			lock.isJournalKnown.Store(true)
-			if thread != 0 && lock.recoveringThread.CompareAndSwap(thread, 0) {
-				lock.eventNumber.Store(fs.journals.eventCount.Add(1))
+			if thread != 0 {
+				fs.journals.endRecoveryRefusal(thread, lock)
 			}
 		}
+	}
+}
+
+// endRecoveryRefusal takes a lookup of the journal, or a failed use of the database, after which a recovery begins again. The lock outlasts both.
+func (checks *journalChecks) endRecoveryRefusal(thread uint32, lock *sharedLock) {
+	if recovering := lock.recoveringThread.Load(); recovering != nil && *recovering == thread && lock.recoveringThread.CompareAndSwap(recovering, nil) {
+		lock.eventNumber.Store(checks.eventCount.Add(1))
 	}
 }
 
@@ -117,7 +124,7 @@ func (fs *fileSystem) resetUpgradedLocks(thread uint32, journal string) (databas
 	for file, owners := range fs.journals.locks {
 		for _, lock := range owners {
 			if lock.upgradeNumber != 0 && slices.ContainsFunc(fs.cache.ListDentries(file), isDatabase) && lock.isHeldBy(thread) {
-				lock.recoveringThread.Store(thread)
+				lock.recoveringThread.Store(&thread)
 				lock.isJournalKnown.Store(false)
 				lock.isVerified.Store(false)
 				databases = append(databases, file)
@@ -265,6 +272,7 @@ func (checks *journalChecks) isRefusedSince(thread uint32, lock *sharedLock) boo
 func (checks *journalChecks) checkRead(request request, owner uint64) error {
 	if lock := checks.listUnverified(request.id)[owner]; lock != nil {
 		if checks.isRefusedSince(request.Pid, lock) {
+			checks.endRecoveryRefusal(request.Pid, lock)
 			return errJournalUnknown
 		}
 		lock.recordUse(request.Pid)
@@ -279,6 +287,7 @@ func (checks *journalChecks) checkGetattr(request request) error {
 			continue
 		}
 		if checks.isRefusedSince(request.Pid, lock) {
+			checks.endRecoveryRefusal(request.Pid, lock)
 			return errJournalUnknown
 		}
 		if request.Pid != 0 {

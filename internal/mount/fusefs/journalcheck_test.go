@@ -125,7 +125,10 @@ func TestSQLiteReadFailsAfterRefusalInExclusiveMode(t *testing.T) {
 	for _, step := range []struct {
 		refused, name string
 		expected      error
-	}{{"", "database", nil}, {"", refusedName, nil}, {"database-journal", "database-journal", syscall.EHOSTUNREACH}, {"", "database-journal", nil}} {
+	}{
+		{"", "database", nil}, {"", refusedName, nil}, {"database-journal", "database-journal", syscall.EHOSTUNREACH},
+		{"", "database", nil}, {"database-journal", "database-journal", syscall.EHOSTUNREACH}, {"", "database-journal", nil},
+	} {
 		mount.callDaemon("RefuseJournal", step.refused)
 		_, _ = os.Stat(mount.getPath(step.name))
 		if _, err := database.Stat(); !errors.Is(err, step.expected) {
