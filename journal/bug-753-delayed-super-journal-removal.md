@@ -1,4 +1,4 @@
-# Bug 753: a delayed removal of SQLite's super-journal committed half of a transaction
+# Bug 753, in part: a delayed removal of SQLite's super-journal committed half of a transaction
 
 **Found by** a developer (a model), from a limit of the fix of [743](bug-743-journal-of-lost-lock.md). The commit succeeded, and the row that it moved was in neither database.
 
@@ -11,6 +11,9 @@ Either the removal precedes that, and no database is rolled back, or it is rejec
 **Rejected.** Raising the version at the open: SQLite opens the super-journal only after the first rollback.
 
 **What failed first.** Two cuts without the pause did not show it. With a slow link and a timed cut, one run in five did, because the number of round trips before the removal varies.
+
+**What remains**, found by the independent tester of this fix (a model). Under root squash, the owner rejects the empty change of a user who may not write the super-journal, so the fix has no effect
+(`known/squashed_rollback_does_not_fence_super_journal`, an expected failure). No fix was tried. A lead is an operation that raises only the version, and needs only the right to read.
 
 **Cost.** One mutation per such LOOKUP, which changes the file's `ctime`. A commit pays that only if the mount cannot see that its caller is in `unlink`. Not measured.
 

@@ -8,7 +8,7 @@
 For an untraceable caller, only a refusal at that name itself counts, and none at an ancestor.
 
 **A regression**, found by the independent tester of this fix (a model). At first only that lookup ended it. A connection that keeps its journal open makes none, and could not read after the heal
-(`clients/sqlite_exclusive_connection_fails_after_heal`).
+(`clients/sqlite_exclusive_connection_fails_after_heal`). The check's own error for `fstat` also counted as a new refusal.
 
 **Rejected.** Counting each refusal would break a connection that keeps its lock for good after any unrelated one.
 

@@ -142,7 +142,7 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	if errno == syscall.EHOSTUNREACH && fs.internalNames.isRootSearch(request) {
 		return volume.GetErrno(fs.serveRootSearch(request))
 	}
-	if errno == syscall.EHOSTUNREACH && !errors.Is(err, errReferencesUnknown) {
+	if errno == syscall.EHOSTUNREACH && !errors.Is(err, errReferencesUnknown) && !errors.Is(err, errJournalUnknown) {
 		fs.recordRefusal(request)
 	}
 	if errno == syscall.ESTALE && !errors.Is(err, errLookUpAgain) {

@@ -58,10 +58,12 @@ var commitSearchPattern = regexp.MustCompile(`(^|=|\.\.):/.`)
 
 // omitsRefsEntry reports whether a Git command does not list refs/entry, where "." is an unknown entry. To list refs/replace, it calls stat(2) on each one.
 func omitsRefsEntry(arguments []string, entry string) bool {
-	if entry == "replace" || slices.ContainsFunc(arguments, commitSearchPattern.MatchString) {
+	command := parseGitCommand(arguments)
+	takesOnlyPaths := slices.Contains([]string{"add", "commit", "ls-files", "mv", "rm", "status"}, command) // A path can begin with ":/" too.
+	if entry == "replace" || !takesOnlyPaths && slices.ContainsFunc(arguments, commitSearchPattern.MatchString) {
 		return false
 	}
-	switch parseGitCommand(arguments) {
+	switch command {
 	case "branch", "worktree":
 		return entry != "heads" && entry != "remotes" && entry != "."
 	case "tag":
@@ -136,7 +138,7 @@ func isTakenForAbsence(command, path string) bool {
 	switch {
 	case command == "clean": // It would miss a nested repository or a .gitignore.
 	case command == "reset" && strings.Contains(path, "refs/heads/"): // It would take the branch for empty, and remove all tracked files.
-	case command == "stash" && strings.HasSuffix(path, "refs/stash"): // It would delete the earlier stashes.
+	case command == "stash" && strings.HasSuffix(path, "logs/refs/stash"): // It would delete the earlier stashes.
 	default:
 		return command != "worktree" && discoveryPattern.MatchString(path)
 	}

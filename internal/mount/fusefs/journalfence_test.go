@@ -1,15 +1,14 @@
 package fusefs
 
 import (
+	"errors"
 	"os"
-	"slices"
+	"syscall"
 	"testing"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
-	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 )
 
 func setDatabaseLock(t *testing.T, database *os.File, command int, lockType int16) {
@@ -30,13 +29,6 @@ func (daemon *Daemon) RecordLoss(name string, _ *bool) error {
 	return nil
 }
 
-// MayChange stands for a change of name by a lock's holder, because memoryBackend cannot evaluate preconditions.
-func (daemon *Daemon) MayChange(name string, isPermitted *bool) error {
-	checks := daemon.fs.listLogChecks(kernelcache.Name{DirectoryNodeID: fuse.FUSE_ROOT_ID, Name: name}, func(*sharedLock) bool { return true })
-	*isPermitted = !slices.ContainsFunc(checks, func(check func() error) bool { return check() != nil })
-	return nil
-}
-
 func TestSQLiteCannotWriteAfterLossInLog(t *testing.T) {
 	for _, lostName := range []string{"database-wal", "database-shm"} {
 		mount := startMount(t)
@@ -44,26 +36,25 @@ func TestSQLiteCannotWriteAfterLossInLog(t *testing.T) {
 			mount.addFile(name, "header")
 			mount.getSize(name)
 		}
-		expectWrites := func(stage string, expected bool) {
+		expectWrites := func(stage string, expected error) {
 			for _, name := range []string{"database", "database-wal"} {
-				var actual bool
-				if checkError(t, mount.client.Call("Daemon.MayChange", name, &actual)); actual != expected {
-					t.Errorf("a change of %s %s in %s is permitted: %t, expected %t", name, stage, lostName, actual, expected)
+				if _, err := mount.openFile(name, os.O_RDWR).WriteAt([]byte("h"), 0); !errors.Is(err, expected) {
+					t.Errorf("write of %s %s in %s returned %v, expected %v", name, stage, lostName, err, expected)
 				}
 			}
 		}
 		first, second := mount.openFile("database", os.O_RDWR|databaseFlag), mount.openFile("database", os.O_RDWR|databaseFlag)
 		setDatabaseLock(t, first, unix.F_OFD_SETLK, unix.F_RDLCK)
-		expectWrites("before the loss", true)
+		expectWrites("before the loss", nil)
 		mount.callDaemon("RecordLoss", lostName)
 		setDatabaseLock(t, second, unix.F_OFD_SETLK, unix.F_RDLCK)
 		setDatabaseLock(t, first, unix.F_OFD_SETLK, unix.F_UNLCK)
-		expectWrites("by a later connection after the loss", false)
+		expectWrites("by a later connection after the loss", syscall.EIO)
 		for _, file := range []*os.File{first, second} {
 			checkError(t, unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
 		}
 		setDatabaseLock(t, second, unix.F_OFD_SETLK, unix.F_RDLCK)
-		expectWrites("by a sole connection after the loss", true)
+		expectWrites("by a sole connection after the loss", nil)
 	}
 }
 

@@ -284,6 +284,9 @@ func (file *memoryFile) Write(ctx context.Context, data []byte, offset uint64) e
 	if offset > fragment.MaxFileSize {
 		return syscall.EFBIG
 	}
+	if err := volume.CheckPrecondition(ctx); err != nil {
+		return err
+	}
 	file.runOvertakingAppend()
 	volume.RunWriteHook(ctx)
 	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)

@@ -183,7 +183,7 @@ func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, isLe
 		if err := getMandatoryAccess(ctx, writer.state.id).fetchLocks(ctx, writer.volume, writer.state.id); err != nil {
 			return err
 		}
-		if err := checkPrecondition(ctx); err != nil {
+		if err := CheckPrecondition(ctx); err != nil {
 			return err
 		}
 		if writer.peekLeasedInode() != nil {

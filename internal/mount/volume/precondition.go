@@ -18,15 +18,15 @@ func WithPrecondition(ctx context.Context, check func() error) context.Context {
 
 func hasPrecondition(ctx context.Context) bool { return ctx.Value(preconditionKey{}) != nil }
 
-// checkPrecondition returns nil if ctx has none. A write keeps its lease from before this call until it takes effect.
-func checkPrecondition(ctx context.Context) error {
+// CheckPrecondition returns nil if ctx has none. A write keeps its lease from before this call until it takes effect.
+func CheckPrecondition(ctx context.Context) error {
 	if check, exists := ctx.Value(preconditionKey{}).(func() error); exists {
 		return check()
 	}
 	return nil
 }
 
-// fetchRequiredVersion is checkPrecondition for a mutation of file. It returns the version that the mutation must require, or 0.
+// fetchRequiredVersion is CheckPrecondition for a mutation of file. It returns the version that the mutation must require, or 0.
 func (volume *Volume) fetchRequiredVersion(ctx context.Context, file uint64) (uint64, error) {
 	if !hasPrecondition(ctx) {
 		return 0, nil
@@ -36,7 +36,7 @@ func (volume *Volume) fetchRequiredVersion(ctx context.Context, file uint64) (ui
 	if err != nil {
 		return 0, err
 	}
-	return view.Inode.Version, checkPrecondition(ctx)
+	return view.Inode.Version, CheckPrecondition(ctx)
 }
 
 // sendUnderPrecondition is sendUnderLocks with the precondition of ctx.

@@ -1,6 +1,6 @@
 """In a cut, Git commands that need no unreachable ref fail with "couldn't read packed-refs".
 
-A work tree's own directory named `refs` counts as Git's, and the listing of refs/replace counts for commands outside listsOnlyReplaceRefs.
+A work tree's own directory named `refs` counts as Git's (--work-tree), and the listing of refs/replace counts for commands outside listsOnlyReplaceRefs.
 --search checks the converse: `git reset --hard :/text` lists all refs but is exempt, and selects another commit. --control leaves the cut out.
 """
 import os
@@ -21,7 +21,14 @@ mkdir -p refs/plates docs/plates; touch refs/plates/frame docs/plates/frame"""
 CASES = [("docs/plates", "git status -sb"), ("refs/plates", "git status -sb"), ("refs/plates", "echo 2 >>tool.py; git commit -am change")]
 CASES += [(".git/refs/tags", f"git {command}") for command in (
     "branch", "branch new", "worktree add ../linked", "format-patch -1", "archive -o ../archive.tar HEAD", "merge-base main HEAD", "reflog")]
-if IS_SEARCH:
+if "--work-tree" in sys.argv:  # The open of the directory succeeds under its path pin, and the listing is refused.
+    CASES, PATH_PIN_TIMEOUT_SECONDS = [(path, command) for path in ("docs/plates", "refs/plates", "refs") for command in (
+        "git status", "git status -sb", "echo 2 >>tool.py; git commit -am change", "echo 2 >>tool.py; git commit -m change tool.py; git status -sb")], 0
+elif "--stash" in sys.argv:  # A merge runs `git stash create`, and `:/` also begins a pathspec.
+    CASES, PATH_PIN_TIMEOUT_SECONDS = [(".git/refs/stash", f"echo 2 >>tool.py; git {command}") for command in (
+        "merge --no-ff -m merge v1", "commit -m change :/tool.py", "status -s :/tool.py")], 0
+    SET_UP += "; echo 3 >>tool.py; git stash"
+elif IS_SEARCH:
     CASES = [(".git/refs/tags", "git reset --hard :/fix")]
 
 
