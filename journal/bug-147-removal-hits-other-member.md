@@ -9,6 +9,7 @@ Undoing that while seoul was down removed seoul for good. `node remove` ended an
 
 My first version refused if any site had another name. The independent tester of these fixes (a model) added two nodes at once from two copies of the file. The sites then disagreed, and every command was refused,
 also `site remove` of a lost site (`operator/additions_in_cut_block_membership_commands`). A removal of such a number applies to both of its half-added members.
+The next tester (a model) lost a serving site that way, so `site remove` now needs both names (`operator/removal_of_half_added_site_removes_serving_site`). A node is removed only if it has no replicas.
 
 **Cost.** One status query per command, up to 6 s if a site is silent.
 

@@ -86,10 +86,13 @@ type membershipChange struct {
 	path    string
 	config  *cluster.Config
 	client  *admin.Client
+	// sites is set by reconcileClusterFile.
+	sites []admin.SiteStatus
 }
 
 func (change *membershipChange) reconcileClusterFile() error {
-	restoredNames, err := change.client.ReconcileClusterFile(change.command.Context(), change.config)
+	restoredNames, sites, err := change.client.ReconcileClusterFile(change.command.Context(), change.config)
+	change.sites = sites
 	for _, name := range restoredNames {
 		change.printProgress("A restore has undone the removal of %s. Delete its certificates from revoked_serials in %s.", name, change.path)
 	}

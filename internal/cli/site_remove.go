@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -26,14 +28,9 @@ func removeSites(change *membershipChange, argument string) error {
 	if err := change.reconcileClusterFile(); err != nil {
 		return err
 	}
-	var siteMask uint32
-	for name := range strings.SplitSeq(argument, ",") {
-		number, err := change.config.FindSiteNumber(name)
-		if err == nil {
-			siteMask |= 1 << number
-		} else if !slices.ContainsFunc(change.config.RemovedSites, func(site cluster.Site) bool { return site.Name == name }) {
-			return err
-		}
+	siteMask, err := change.findSiteMask(strings.Split(argument, ","))
+	if err != nil {
+		return err
 	}
 	ctx := change.command.Context()
 	if err := change.client.RemoveSites(ctx, siteMask); err != nil {
@@ -48,4 +45,28 @@ func removeSites(change *membershipChange, argument string) error {
 	}
 	change.printProgress("Removed %s. Run \"roamfs fsck PATH --repair\" to list what was lost and to free those names.", argument)
 	return nil
+}
+
+// findSiteMask returns the bit set of the sites in names. If concurrent additions have given one number to two sites, names must have both.
+func (change *membershipChange) findSiteMask(names []string) (siteMask uint32, err error) {
+	nameErrors := map[string]error{}
+	for _, name := range names {
+		if number, err := change.config.FindSiteNumber(name); err == nil {
+			siteMask |= 1 << number
+		} else if !slices.ContainsFunc(change.config.RemovedSites, func(site cluster.Site) bool { return site.Name == name }) {
+			nameErrors[name] = err
+		}
+	}
+	for _, site := range change.sites {
+		for _, added := range site.Map.GetAddedNodes() {
+			if (siteMask|site.Map.RemovedSites)&(1<<added.Site) != 0 {
+				delete(nameErrors, added.SiteName)
+			}
+			if siteMask&(1<<added.Site) != 0 && !slices.Contains(names, added.SiteName) {
+				return 0, fmt.Errorf("site %q knows site number %d as %q, which would be removed too, with all that it owns: name it too if that is intended",
+					site.Name, added.Site, added.SiteName)
+			}
+		}
+	}
+	return siteMask, errors.Join(slices.Collect(maps.Values(nameErrors))...)
 }

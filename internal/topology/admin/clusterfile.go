@@ -11,25 +11,25 @@ import (
 )
 
 // ReconcileClusterFile must precede an addition or a removal, which identifies nodes and sites by their numbers in file. It fails if
-// the cluster uses one of those for another member. It reverts, in file and in GetConfig, the removals that a restore has undone, and returns their names.
-func (client *Client) ReconcileClusterFile(ctx context.Context, file *cluster.Config) (restoredNames []string, err error) {
+// the cluster uses one of those for another member. It reverts, in file and in GetConfig, the removals that a restore has undone, and returns their names and the statuses.
+func (client *Client) ReconcileClusterFile(ctx context.Context, file *cluster.Config) (restoredNames []string, _ []SiteStatus, err error) {
 	for {
 		sites, previousCount := client.GetStatus(ctx).Sites, len(restoredNames)
 		if err := checkAddedNodes(file, sites); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, site := range sites {
 			names, err := client.revertRemovals(ctx, file, site, getReportedRemovals(sites))
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			restoredNames = append(restoredNames, names...)
 		}
 		if len(restoredNames) == previousCount {
-			return restoredNames, nil
+			return restoredNames, sites, nil
 		}
 		if err := file.Validate(); err != nil {
-			return nil, fmt.Errorf("a restore has undone the removal of %q, so use the cluster file of its backup: %w", restoredNames, err)
+			return nil, nil, fmt.Errorf("a restore has undone the removal of %q, so use the cluster file of its backup: %w", restoredNames, err)
 		}
 		client.config.Store(sitemap.MergeConfig(file, &pb.SiteMap{}))
 	}

@@ -53,7 +53,7 @@ func TestClusterFileWithTheNumberOfAnotherMemberIsRefused(t *testing.T) {
 		file := buildClusterFile()
 		committed := sitemap.BuildInitial(file, 1)
 		committed.AddedNodes = []*pb.AddedNode{added}
-		if _, err := newTokyoClient(file, committed).ReconcileClusterFile(t.Context(), file); !strings.Contains(fmt.Sprint(err), expected) {
+		if _, _, err := newTokyoClient(file, committed).ReconcileClusterFile(t.Context(), file); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("the error is %v, expected %q", err, expected)
 		}
 	}
@@ -69,7 +69,7 @@ func TestOnlyRemovalsThatTheCommittedMapLacksAreReverted(t *testing.T) {
 		if !isRestored {
 			committed.Nodes, committed.RemovedSites = committed.Nodes[:1], 1<<2
 		}
-		if names, err := client.ReconcileClusterFile(t.Context(), file); err != nil || !slices.Equal(names, expected) {
+		if names, _, err := client.ReconcileClusterFile(t.Context(), file); err != nil || !slices.Equal(names, expected) {
 			t.Errorf("the restored members are %q with error %v, expected %q", names, err, expected)
 		}
 		if file.Sites[0].Nodes[1].IsRemoved == isRestored || (file.GetSite(2) != nil) != isRestored || (client.GetConfig().GetSite(2) != nil) != isRestored {
