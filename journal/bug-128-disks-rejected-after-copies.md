@@ -21,4 +21,4 @@ Waiting costs one command, and serving loses a save.
 
 - Seed 0, in 3 of 24 runs, and also before the fix of bug 129: after two copies have run beside one admitted node, running mounts refuse the originals as restored.
   That was [bug 139](bug-139-history-of-unadmitted-copies.md), which is fixed.
-- Seed 2, in 1 of 24 runs: the site does not become healthy. A later failure, 1 of 96 runs, was [bug 228](bug-228-replaced-disk-is-never-rebuilt.md), which is fixed.
+- Seed 2, in 1 of 24 runs: the site does not become healthy. A later failure, 1 of 96 runs, was [bug 228](bug-228-replaced-disk-is-never-rebuilt.md).
