@@ -7,3 +7,7 @@
 **Fix.** `Close` waits for it. It also ends the requests that still wait, which the first fix had missed, as the independent tester of the fixes showed. That costs a round trip, or up to 5 s in a cut.
 
 **Tests** (Linux 7.3): `TestCloseWithdrawsInterruptedWaiters`, `TestWaiterLeavesTheQueueWithItsDescriptorOrVolume`; `clients/closed_clients_block_free_lock`, `clients/close_leaves_blocked_lock_waiter`.
+
+**Regression, fixed.** A run of all scripts showed it again. Since bug 744, `Lock` returns at its deadline before its request has ended, so `Close` could start to wait before the withdrawal began,
+and then did not count it. A request now waits for its own withdrawal while the volume closes. `closed_clients_block_free_lock` failed 5 of 5 runs before, and passed 5 of 5 after.
+On a loaded machine, acd14f0, which lacks that cause, once had 1 timeout among 125 jobs; that was not traced.

@@ -94,6 +94,9 @@ func (waiter *lockWaiter) withdrawPosition() {
 		waiter.cancel()
 	}
 	waiter.startMessage(pb.LockType_LOCK_TYPE_UNLOCK)
+	if waiter.key.handle.volume.isClosing.Load() { // Close may already be waiting, and then only for the call.
+		<-waiter.done
+	}
 }
 
 // finishCall ends a call that has the result err.
@@ -102,9 +105,7 @@ func (waiter *lockWaiter) finishCall(err error) {
 	case errors.Is(err, syscall.EINTR):
 		waiter.suspend()
 	case waiter.cancel != nil && (err != nil || waiter.reply != nil):
-		if waiter.withdrawPosition(); errors.Is(err, session.ErrClosed) { // Close waits only for the call.
-			<-waiter.done
-		}
+		waiter.withdrawPosition()
 	}
 }
 
