@@ -35,3 +35,6 @@ during a listing, no lookup reaches the placeholder. That case follows from Git'
 
 **Tests** (Linux 7.3.0-fc-v892): `TestGitCannotOpenPackedRefsAfterRefusedListing`, `TestGitCleanCannotRemoveAfterRefusal`, `guards/git_prune_check_gaps` and `guards/git_takes_refused_refs_for_absent`,
 whose first 11 cases all failed before. With `--container`, it is an expected failure.
+
+**Also open; no fix was tried.** The tester of the last changes (a model) showed two wrong answers of traceable callers on Linux 7.3.0: `git stash list` is empty without `refs/stash`, and
+`git commit --fixup=:/TEXT` selects an older commit without a ref file directly in `refs/`. `guards/git_commit_searches_partial_refs` is the expected failure.
