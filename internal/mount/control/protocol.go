@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
@@ -26,7 +27,7 @@ import (
 )
 
 const (
-	protocolVersion = 3
+	protocolVersion = int(format.Latest)
 	// fileSystemType is the type of a roamfs mount in /proc/self/mountinfo.
 	fileSystemType = "fuse.roamfs"
 )

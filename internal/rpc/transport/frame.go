@@ -3,13 +3,14 @@ package transport
 import (
 	"encoding/binary"
 	"fmt"
+
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 )
 
-const (
-	// protocolName is negotiated by ALPN. It changes with every incompatible change of the wire
-	// format of any service.
-	protocolName = "roamfs/3"
+// protocolName is negotiated by ALPN.
+var protocolName = fmt.Sprintf("roamfs/%d", format.Latest)
 
+const (
 	// MaxPayloadLength limits every message, request and response.
 	MaxPayloadLength = 256 << 20
 

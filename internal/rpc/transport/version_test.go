@@ -11,7 +11,7 @@ import (
 func TestProgramsOfEarlierVersionsAreRefusedInBothDirections(t *testing.T) {
 	p := startPair(t)
 	clientConfig, serverConfig := p.clientCredentials.NewClientConfig(1), p.serverCredentials.NewServerConfig()
-	clientConfig.NextProtos, serverConfig.NextProtos = []string{"roamfs/1", "roamfs/2"}, []string{"roamfs/1", "roamfs/2"}
+	clientConfig.NextProtos, serverConfig.NextProtos = []string{"roamfs/1", "roamfs/2", "roamfs/3"}, []string{"roamfs/1", "roamfs/2", "roamfs/3"}
 	_, err := (&tls.Dialer{Config: clientConfig}).DialContext(t.Context(), "tcp", p.address)
 	p.expectErrorText(err, "no application protocol")
 

@@ -15,15 +15,9 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/atomicfile"
 	"github.com/guhl-pictures/roamfs/internal/base/diskio"
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-)
-
-const (
-	// FormatVersion is the version of the data directory's layout, rows and log commands.
-	FormatVersion = 3
-	// minFormatVersion is the earliest version that a node upgrades when it starts.
-	minFormatVersion = 1
 )
 
 const (
@@ -35,11 +29,11 @@ const (
 
 // diskIdentity is what a data directory may be used for. It is written before anything else.
 type diskIdentity struct {
-	FormatVersion int    `json:"format_version"`
-	Cluster       string `json:"cluster"`
-	ShardCount    uint32 `json:"shard_count"`
-	Site          uint32 `json:"site"`
-	Node          uint32 `json:"node"`
+	FormatVersion format.Version `json:"format_version"`
+	Cluster       string         `json:"cluster"`
+	ShardCount    uint32         `json:"shard_count"`
+	Site          uint32         `json:"site"`
+	Node          uint32         `json:"node"`
 	// Authority tells apart two clusters of one name. Formats 1 and 2 lack it.
 	Authority string `json:"authority,omitempty"`
 }
@@ -104,8 +98,8 @@ func checkIdentity(directory *os.File, expected diskIdentity) error {
 		return nil
 	}
 	storedVersion, storedAuthority := stored.FormatVersion, stored.Authority
-	if storedVersion < minFormatVersion || storedVersion > expected.FormatVersion {
-		return fmt.Errorf("it has format version %d, and this program reads versions %d to %d", storedVersion, minFormatVersion, expected.FormatVersion)
+	if storedVersion < format.OldestStored || storedVersion > expected.FormatVersion {
+		return fmt.Errorf("it has format version %d, and this program reads versions %d to %d", storedVersion, format.OldestStored, expected.FormatVersion)
 	}
 	if stored.FormatVersion, stored.Authority = expected.FormatVersion, expected.Authority; stored != expected {
 		return fmt.Errorf("it belongs to %v, not to %v", stored, expected)

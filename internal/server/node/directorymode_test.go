@@ -3,6 +3,8 @@ package node
 import (
 	"os"
 	"testing"
+
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 )
 
 func TestExistingDataDirectoryIsClosedToOtherUsers(t *testing.T) {
@@ -11,7 +13,7 @@ func TestExistingDataDirectoryIsClosedToOtherUsers(t *testing.T) {
 		if err := os.Chmod(path, 0o755); err != nil {
 			t.Fatal(err)
 		}
-		directory, err := openDataDirectory(path, diskIdentity{FormatVersion: FormatVersion})
+		directory, err := openDataDirectory(path, diskIdentity{FormatVersion: format.Latest})
 		if err != nil {
 			t.Fatal(err)
 		}

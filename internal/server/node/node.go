@@ -28,6 +28,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/relay"
 	"github.com/guhl-pictures/roamfs/internal/protocol/shard"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -166,7 +167,7 @@ func (node *Node) checkCredentials(config *Config) error {
 
 func (node *Node) openDirectory(config *Config) (err error) {
 	identity := diskIdentity{
-		FormatVersion: FormatVersion, Cluster: config.Cluster.Name, ShardCount: config.Cluster.ShardCount, Site: node.site, Node: node.number,
+		FormatVersion: format.Latest, Cluster: config.Cluster.Name, ShardCount: config.Cluster.ShardCount, Site: node.site, Node: node.number,
 		Authority: config.Credentials.GetAuthorityID(),
 	}
 	if node.directory, err = openDataDirectory(config.DataDirectory, identity); err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
@@ -19,7 +20,7 @@ import (
 )
 
 func TestDataDirectoryRefusesMisuse(t *testing.T) {
-	path, identity := t.TempDir(), diskIdentity{FormatVersion: FormatVersion, Cluster: "studio", ShardCount: 4, Site: 1, Node: 1}
+	path, identity := t.TempDir(), diskIdentity{FormatVersion: format.Latest, Cluster: "studio", ShardCount: 4, Site: 1, Node: 1}
 	expectError := func(path string, identity diskIdentity, text string) {
 		t.Helper()
 		if _, err := openDataDirectory(path, identity); err == nil || !strings.Contains(err.Error(), text) {
@@ -43,14 +44,14 @@ func TestDataDirectoryRefusesMisuse(t *testing.T) {
 
 func TestDataDirectoryIsUpgradedAndNeverDowngraded(t *testing.T) {
 	path := t.TempDir()
-	for _, version := range []int{minFormatVersion, 2, FormatVersion} {
+	for _, version := range []format.Version{format.OldestStored, 2, 3, format.Latest} {
 		directory, err := openDataDirectory(path, diskIdentity{FormatVersion: version})
 		if err != nil || directory.Close() != nil {
 			t.Fatalf("version %d: %v", version, err)
 		}
 	}
-	_, err := openDataDirectory(path, diskIdentity{FormatVersion: minFormatVersion})
-	if expected := "has format version 3"; err == nil || !strings.Contains(err.Error(), expected) {
+	_, err := openDataDirectory(path, diskIdentity{FormatVersion: format.OldestStored})
+	if expected := "has format version 4"; err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("error is %v, expected %q", err, expected)
 	}
 }

@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/format"
+)
 
 // Timing. journal/raft-lease-and-identity.md has the measurements.
 const (
@@ -79,4 +83,4 @@ const (
 )
 
 // wireVersion is the version of pb.RaftEnvelope.
-const wireVersion = 3
+const wireVersion = uint32(format.Latest)
