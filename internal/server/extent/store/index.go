@@ -23,6 +23,7 @@ const (
 	prefixScan        = 'w' // Scan -> the next Extent to visit
 	prefixLiveCount   = 's' // segment -> number of replicas in it
 	prefixOpenSegment = 'o' // segment -> indexed length
+	prefixRecovered   = 'k' // segment that Open has sealed -> indexed length
 	prefixGarbage     = 'g' // segment, offset -> length
 )
 

@@ -2,6 +2,9 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"io"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -87,6 +90,55 @@ func TestRecoveryStoresWhatAFailedSyncLeftInThePageCache(t *testing.T) {
 			if isLost {
 				t.Fatalf("recovery has used offset %d of %q, which is not on the disk", offset, path)
 			}
+		}
+	}
+}
+
+func TestOpenReplaysSegmentsThatReturnAfterAStartOnIncompleteCopies(t *testing.T) {
+	const extentCount = 12
+	for name, changeContent := range map[string]func(content []byte) []byte{
+		"empty":     func([]byte) []byte { return nil },
+		"truncated": func(content []byte) []byte { return content[:len(content)/2] },
+		"zero tail": func(content []byte) []byte {
+			return slices.Concat(content[:len(content)/2], make([]byte, len(content)-len(content)/2))
+		},
+	} {
+		for _, shouldReclaim := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, reclaim %v", name, shouldReclaim), func(t *testing.T) {
+				disk := vfs.NewCrashableMem()
+				config := newConfig(memoryFileSystem{disk}, "/data/extents")
+				store := openStore(t, config)
+				for sequence := range uint64(extentCount) {
+					requireError(t, putExtent(store, 3*sequence+1), nil)
+				}
+				disk, path := disk.CrashClone(vfs.CrashCloneCfg{}), store.getSegmentPath(1)
+				requireError(t, store.Close(), nil)
+				file, err := disk.Open(path)
+				requireError(t, err, nil)
+				content, err := io.ReadAll(file)
+				requireError(t, errors.Join(err, file.Close()), nil)
+				openWithSegment := func(content []byte) *Store {
+					file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+					requireError(t, err, nil)
+					_, err = file.Write(slices.Clone(content))
+					requireError(t, errors.Join(err, file.Close()), nil)
+					return openStore(t, newConfig(memoryFileSystem{disk}, config.Directory))
+				}
+
+				store = openWithSegment(changeContent(content))
+				requireError(t, readExtent(store, 3*extentCount-2), ErrNotFound)
+				if shouldReclaim {
+					requireError(t, store.Reclaim(), nil)
+				}
+				requireError(t, store.Close(), nil)
+
+				store = openWithSegment(content)
+				defer store.Close()
+				requireError(t, store.Reclaim(), nil)
+				for sequence := range uint64(extentCount) {
+					requireError(t, readExtent(store, 3*sequence+1), nil)
+				}
+			})
 		}
 	}
 }

@@ -140,10 +140,15 @@ func (store *Store) readReplica(replica *pb.ExtentReplica, run block.Run) error 
 		defer file.Close()
 		err = readBlocks(file, replica, run)
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN) {
+	if isMediumError(err) {
 		err = fmt.Errorf("%w: %w", block.ErrCorrupt, err)
 	}
 	return err
+}
+
+// isMediumError reports whether err means that the disk has lost a file or a part of it.
+func isMediumError(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
 }
 
 // markDamaged reports whether the index still named the record of observed.

@@ -182,21 +182,63 @@ func (store *Store) markMissingRecords(shortLengths map[uint64]int64) error {
 	return errors.Join(err, markErr)
 }
 
-func (store *Store) replayOpenSegments(shortLengths map[uint64]int64) error {
+// reopenReturnedSegments makes replayOpenSegments continue each recovered segment that has a record after its indexed length.
+//
+// A truncated or absent file cannot be told from one whose later writes a power loss has prevented, so a start on an incomplete
+// copy seals the segment too early. The row of a recovered segment therefore outlasts even the removal of its file.
+func (store *Store) reopenReturnedSegments() error {
+	var reopenErr error
+	err := rows.Visit(store.index, rows.MakeKey(prefixRecovered), rows.MakeKey(prefixRecovered+1), func(key []byte, indexedLength *rows.Number) bool {
+		reopenErr = store.reopenSegment(rows.GetKeyValue(key, 0), int64(*indexedLength))
+		return reopenErr == nil
+	})
+	return errors.Join(err, reopenErr)
+}
+
+func (store *Store) reopenSegment(segment uint64, indexedLength int64) error {
+	file, err := store.config.FileSystem.Open(store.getSegmentPath(segment))
+	if err == nil {
+		defer file.Close()
+		_, err = readRecord(file, segment, indexedLength)
+	}
+	if errors.Is(err, errInvalidRecord) || isMediumError(err) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return store.updateIndex(func(update *indexUpdate) {
+		// Reclaim would deallocate the start of the returned records.
+		update.DeleteRow(rows.MakeKey(prefixGarbage, segment, uint64(indexedLength)))
+		update.SetRow(rows.MakeKey(prefixOpenSegment, segment), rows.Number(indexedLength))
+	})
+}
+
+// replayOpenSegments indexes the last records of the segments that a crash has left open, and seals them as recovered.
+func (store *Store) replayOpenSegments() error {
 	var replayErr error
 	err := rows.Visit(store.index, rows.MakeKey(prefixOpenSegment), rows.MakeKey(prefixOpenSegment+1), func(key []byte, indexedLength *rows.Number) bool {
-		segment := rows.GetKeyValue(key, 0)
-		_, isShort := shortLengths[segment]
-		if _, err := store.config.FileSystem.Stat(store.getSegmentPath(segment)); isShort || errors.Is(err, fs.ErrNotExist) {
-			return true // It stays open, so that its last records are indexed if the file is put back.
-		}
-		var length int64
-		if length, replayErr = store.replaySegment(segment, int64(*indexedLength)); replayErr == nil {
-			replayErr = store.sealSegment(segment, length)
-		}
+		replayErr = store.recoverSegment(rows.GetKeyValue(key, 0), int64(*indexedLength))
 		return replayErr == nil
 	})
 	return errors.Join(err, replayErr)
+}
+
+func (store *Store) recoverSegment(segment uint64, indexedLength int64) error {
+	_, err := store.config.FileSystem.Stat(store.getSegmentPath(segment))
+	if err == nil {
+		indexedLength, err = store.replaySegment(segment, indexedLength)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	err = store.updateIndex(func(update *indexUpdate) {
+		update.SetRow(rows.MakeKey(prefixRecovered, segment), rows.Number(indexedLength))
+	})
+	if err != nil {
+		return err
+	}
+	return store.sealSegment(segment, indexedLength)
 }
 
 // replaySegment indexes the complete records from offset on and returns their end. A lane appends

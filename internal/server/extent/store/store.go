@@ -8,6 +8,7 @@
 //     shares with concurrent puts; the index is not synced for it.
 //   - Each open segment has an index row with the length that has been indexed. Open replays the
 //     records after that length, and then seals the segment. A sealed segment is never appended to.
+//   - A segment that Open has sealed keeps that length in another row. Each later Open replays it from there, before any Reclaim.
 //   - The bytes of a record are deallocated only after the removal of its row is durable.
 //   - Each replica has one entry in the log of its shard, or in an eviction queue if it is demoted.
 //     Each put and touch moves the entry to the end of the log.
@@ -156,11 +157,13 @@ func (store *Store) recoverState() error {
 	if err := store.startIncarnation(); err != nil {
 		return err
 	}
-	shortLengths := store.findShortSegments(segmentLengths)
-	if err := store.replayOpenSegments(shortLengths); err != nil {
+	if err := store.reopenReturnedSegments(); err != nil {
 		return err
 	}
-	if err := store.markMissingRecords(shortLengths); err != nil {
+	if err := store.replayOpenSegments(); err != nil {
+		return err
+	}
+	if err := store.markMissingRecords(store.findShortSegments(segmentLengths)); err != nil {
 		return err
 	}
 	return store.SyncIndex()
