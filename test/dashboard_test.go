@@ -213,8 +213,8 @@ func TestWhereExplainsPlacement(t *testing.T) {
 
 func TestMountServesMetricsAndLogsJSON(t *testing.T) {
 	fixture := newMountFixture(t)
-	address := startServer(t, exec.Command(string(harness.Program), "mount", "--cluster", fixture.clusterPath, "--cert", fixture.certificatePath,
-		"--log-json", "--metrics-address", "127.0.0.1:0", fixture.mountPoint), func(line string) (string, bool) {
+	arguments := append(fixture.getMountArguments(), "--log-json", "--metrics-address", "127.0.0.1:0")
+	address := startServer(t, exec.Command(arguments[0], arguments[1:]...), func(line string) (string, bool) {
 		_, address, isFound := strings.Cut(line, `"address":"`)
 		return strings.TrimSuffix(address, `"}`), isFound
 	})

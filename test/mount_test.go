@@ -51,10 +51,16 @@ func (fixture *mountFixture) isMounted() bool {
 	return len(mounts) > 0
 }
 
+// getMountArguments returns the command line of a mount in the foreground, with the program.
+func (fixture *mountFixture) getMountArguments() []string {
+	arguments := []string{string(harness.Program), "mount", "--cluster", fixture.clusterPath, "--cert", fixture.certificatePath, fixture.mountPoint}
+	return append(arguments, sim.GetTracingFlags()...)
+}
+
 // startProcess returns a mount process in the foreground, once it serves.
 func (fixture *mountFixture) startProcess() *exec.Cmd {
-	process := exec.CommandContext(fixture.t.Context(), string(harness.Program),
-		"mount", "--cluster", fixture.clusterPath, "--cert", fixture.certificatePath, fixture.mountPoint)
+	arguments := fixture.getMountArguments()
+	process := exec.CommandContext(fixture.t.Context(), arguments[0], arguments[1:]...)
 	process.Stderr, fixture.process = os.Stderr, process
 	harness.RequireNoError(fixture.t, process.Start())
 	harness.WaitUntil(fixture.t, "the mount answers", func() error {
@@ -117,6 +123,9 @@ func TestMountHelperCall(t *testing.T) {
 	fixture := newMountFixture(t)
 	callHelper := func(options string) *exec.Cmd {
 		options += ",_netdev,x-systemd.automount,log_file=" + filepath.Join(t.TempDir(), "log")
+		for _, flag := range sim.GetTracingFlags() {
+			options += "," + strings.TrimPrefix(flag, "--")
+		}
 		return exec.Command(string(harness.Program), fixture.clusterPath, fixture.mountPoint, "-o", options)
 	}
 	certificate := "cert=" + fixture.certificatePath

@@ -23,6 +23,7 @@ type mountOptions struct {
 	logPath                         string
 	metadataCacheMiB, blockCacheMiB uint32
 	isBackground, hasCachedReads    bool
+	allowsUntraceableCallers        bool
 	// optionList holds the values of -o.
 	optionList []string
 	fuse       fusedev.Options
@@ -64,6 +65,8 @@ revoked_serials from the cluster file.
 	flags.Uint32Var(&options.blockCacheMiB, "block-cache-mib", 0, "memory for cached and read-ahead bytes of large files; 0 for 1/32 of the memory, from 256 to 4096")
 	flags.Uint32Var(&options.fuse.ReadAheadKiB, "read-ahead-kib", 0, "the kernel's read-ahead, 0 for its default of 128; needs root")
 	flags.BoolVar(&options.hasCachedReads, "cached-reads", false, "let read(2) use the page cache: faster, but a read that races with a change of size can return zeros")
+	flags.BoolVar(&options.allowsUntraceableCallers, fusefs.AllowUntraceableFlag, false,
+		"serve callers whose system calls the mount cannot read, as without root or from outside its PID namespace; their calls can lose data")
 	flags.BoolVar(&options.isBackground, "background", false, "return once mounted, and log to --log-file")
 	flags.StringVar(&options.logPath, "log-file", "/var/log/roamfs-mount.log", "log `file` of a mount in the background")
 	flags.StringSliceVarP(&options.optionList, "options", "o", nil, "comma-separated mount `options`")
@@ -73,6 +76,9 @@ revoked_serials from the cluster file.
 func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *slog.Logger) error {
 	config, credentials, err := loadCredentials(o.clusterPath, o.certificatePath)
 	if err != nil {
+		return err
+	}
+	if err := o.checkPrivileges(); err != nil {
 		return err
 	}
 	o.reloadOnSignal(ctx, credentials, logger)
@@ -100,7 +106,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	if err != nil {
 		return err
 	}
-	attached.HasCachedReads = o.hasCachedReads
+	attached.HasCachedReads, attached.AllowsUntraceableCallers = o.hasCachedReads, o.allowsUntraceableCallers
 	mounted := volume.New(volume.Config{
 		Connection: connection, MountPoint: mountPoint, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses, ListReferenced: attached.ListReferenced, GetProcess: fusefs.GetProcess,
 		WriteBackPages: attached.WriteBackPages, MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: chooseBlockCacheBytes(o.blockCacheMiB, getMemoryBytes()),
@@ -138,6 +144,17 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	}
 	logger.Info("unmounted")
 	return errors.Join(listenErr, serveErr, err)
+}
+
+func (o *mountOptions) checkPrivileges() error {
+	if err := fusedev.CheckAvailability(); err != nil || o.allowsUntraceableCallers {
+		return err
+	}
+	if err := fusedev.CheckTracing(); err != nil {
+		return fmt.Errorf("the mount could not trace its callers: %w; correct that, or pass --%s, with which some calls can lose data (docs/posix.md)",
+			err, fusefs.AllowUntraceableFlag)
+	}
+	return nil
 }
 
 func collectMountMetrics(sink metrics.Sink, attached *fusefs.Mount, mounted *volume.Volume) {

@@ -3,14 +3,27 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/fusefs"
 )
+
+// GetTracingFlags returns the flags without which a mount that this process starts would refuse to run.
+var GetTracingFlags = sync.OnceValue(func() []string {
+	err := fusedev.CheckTracing()
+	if err == nil {
+		return nil
+	}
+	slog.Warn("mounts get --"+fusefs.AllowUntraceableFlag+", with which some calls can lose data", "reason", err)
+	return []string{"--" + fusefs.AllowUntraceableFlag}
+})
 
 // DetachMounts lazily unmounts everything at or below path. It never accesses a mount, so it also
 // works when the mount's process is dead.

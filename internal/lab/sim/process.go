@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -104,11 +105,12 @@ func (p *process) getArguments(topology *Topology) []string {
 		arguments = append(arguments, "--metrics-address", p.metricsAddress)
 	}
 	if p.kind == KindNode {
-		arguments = append(arguments, "--name", p.id, "--data")
-	} else if topology.HasCachedReads {
+		return append(arguments, "--name", p.id, "--data", p.getPath())
+	}
+	if topology.HasCachedReads {
 		arguments = append(arguments, "--cached-reads")
 	}
-	return append(arguments, p.getPath())
+	return slices.Concat(arguments, GetTracingFlags(), []string{p.getPath()})
 }
 
 // getLiveRun returns nil unless the process is running or paused.

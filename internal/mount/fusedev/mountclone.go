@@ -34,6 +34,18 @@ type mountClone struct {
 	openEntry       func(rootPath string) (descriptor int, err error)
 }
 
+// CheckTracing returns an error that names what this process lacks to trace the callers of a mount, or to clone that.
+func CheckTracing() error {
+	if err := procfs.CheckTracing(); err != nil {
+		return err
+	}
+	clone, err := unix.OpenTree(unix.AT_FDCWD, devicePath, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	if err != nil {
+		return fmt.Errorf("open_tree(2) of %s: %w", devicePath, err)
+	}
+	return unix.Close(clone)
+}
+
 // SetRetainedEntry makes each clone hold the dentry name of the root, which openEntry opens in UseOwnRoot. It must precede RetainRoot.
 func (device *Device) SetRetainedEntry(name string, openEntry func(rootPath string) (descriptor int, err error)) {
 	device.mountClone.entryName, device.mountClone.openEntry = name, openEntry
@@ -90,6 +102,14 @@ func (device *Device) RetainRoot() {
 			_ = device.retainEntry() // Without it, a path walk looks the entry up again after an eviction.
 		}()
 	}
+}
+
+// HasRoot reports whether UseOwnRoot works. It must follow RetainRoot.
+func (device *Device) HasRoot() bool {
+	device.mountClone.mutex.Lock()
+	hasClone := device.mountClone.isOpen
+	device.mountClone.mutex.Unlock()
+	return hasClone || device.useRoot(func(int) error { return nil }) == nil
 }
 
 // useRoot calls use with an O_PATH descriptor of the root. If the mount point no longer shows that, it tries the other mounts of the file system.

@@ -35,6 +35,8 @@ const (
 	noSharedMappingVariable = "ROAMFS_TEST_NO_SHARED_MAPPING"
 	// directReadsVariable selects the default of Mount.HasCachedReads. The other mode is the harder one.
 	directReadsVariable = "ROAMFS_TEST_DIRECT_READS"
+	// untraceableVariable sets Mount.AllowsUntraceableCallers, as otherNamespaceSetting does.
+	untraceableVariable = "ROAMFS_TEST_UNTRACEABLE"
 	// longLeaseVariable makes each lease outlast the test.
 	longLeaseVariable = "ROAMFS_TEST_LONG_LEASE"
 )
@@ -110,6 +112,7 @@ func runDaemon(mountPoint string) error {
 		return err
 	}
 	mount := &Mount{HasCachedReads: os.Getenv(directReadsVariable) == "", device: device, logger: slog.Default()}
+	mount.AllowsUntraceableCallers = slices.Contains(os.Environ(), otherNamespaceSetting) || os.Getenv(untraceableVariable) != ""
 	daemon := &Daemon{Device: mount.device, isDelayed: make(chan struct{}, 1), isReleased: make(chan struct{}, 1)}
 	mount.cache = kernelcache.New(daemon, slog.Default())
 	if err := mount.startWatchdog(mountPoint); err != nil {

@@ -27,6 +27,9 @@ type fileSystem struct {
 	logger  *slog.Logger
 	// refusalLogs limits the warnings about failed page reads.
 	refusalLogs rate.Sometimes
+	// allowsUntraceableCallers is Mount.AllowsUntraceableCallers. Without it, no open or change by thread 0 reaches a handler.
+	allowsUntraceableCallers bool
+	untraceableLogs          rate.Sometimes
 	// readPolicy is the policy of read-only handles.
 	readPolicy     cachePolicy
 	files          handleTable[openFile]
@@ -108,6 +111,7 @@ var operations = [fusedev.OpcodeCount]struct {
 func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 	fs := &fileSystem{
 		backend: backend, device: mount.device, cache: mount.cache, logger: mount.logger, refusalLogs: rate.Sometimes{Interval: time.Second},
+		allowsUntraceableCallers: mount.AllowsUntraceableCallers, untraceableLogs: rate.Sometimes{Interval: time.Second},
 		retries:    retryTracker{retries: map[uint32]retry{}},
 		mappings:   writeback.New(pageCache{mount.cache, mount.device}, writeback.DefaultLimits),
 		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(), journals: newJournalChecks(),
@@ -129,6 +133,11 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	if fs.internalNames.isInternal(request) {
 		return volume.GetErrno(fs.internalNames.serveRequest(request))
 	}
+	release, err := fs.admitCaller(request)
+	if err != nil {
+		return volume.GetErrno(err)
+	}
+	defer release()
 	if operation.locksDirectory {
 		fs.cache.AddLocker(id, 1)
 		defer fs.cache.AddLocker(id, -1)
@@ -137,7 +146,7 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 		fs.cache.RecordCaller(request.getThread())
 	}
 	fs.checkSplitWriteEnd(request)
-	err := fs.serveChecked(request, operation.serve)
+	err = fs.serveChecked(request, operation.serve)
 	if volume.GetErrno(err) == syscall.EHOSTUNREACH && fs.isForeignJournalCheck(request) {
 		err = fs.awaitJournalCheck(request, func() error { return fs.serveChecked(request, operation.serve) })
 	}

@@ -48,6 +48,10 @@ type Mount struct {
 	// repeated small reads. It is off because a read that stalls while the file's size changes can then
 	// return zeros. Set it where nothing reads files that others extend or truncate (journal/kernel-cache.md).
 	HasCachedReads bool
+	// AllowsUntraceableCallers, if set before Serve, serves callers outside the PID namespace, and opens after the mount has lost
+	// its root. It is off because their calls can lose data. Set it only where fusedev.CheckTracing fails, or the mount cannot
+	// run in its callers' PID namespace (journal/untraceable-callers.md).
+	AllowsUntraceableCallers bool
 	// CheckSquashedAccess must be set before Serve if the certificate has root squash.
 	CheckSquashedAccess AccessCheck
 

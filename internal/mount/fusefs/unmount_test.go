@@ -25,7 +25,7 @@ func TestSeekToTheEndWorksOnAFileThatWasOpenedAfterALazyUnmount(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("umount(2) needs root")
 	}
-	mount := startMount(t, directReadsVariable+"=1")
+	mount := startMount(t, directReadsVariable+"=1", untraceableVariable+"=1")
 	mount.addFile("file", "a")
 	user := exec.Command("sleep", "600")
 	user.Dir = mount.root

@@ -66,7 +66,7 @@ def test_commands(simulation):
     simulation.run_sim("link", "vancouver", "tokyo", "--rtt", "4ms")
     host_root = root = simulation.get_mount_point("vancouver-1")
     if "--container" in sys.argv:
-        root = simulation.start_mount("container", "vancouver", launcher=("unshare", "--fork", "--kill-child=TERM", "--pid"))
+        root = simulation.start_mount("container", "vancouver", ["--allow-untraceable-callers"], launcher=("unshare", "--fork", "--kill-child=TERM", "--pid"))
 
     def run_cases(function):
         with concurrent.futures.ThreadPoolExecutor(len(CASES)) as executor:

@@ -1,0 +1,82 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/test/harness"
+)
+
+func TestMountRefusesToStartWithoutTracing(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root has capabilities to drop")
+	}
+	for cause, launcher := range map[string][]string{
+		"CAP_SYS_PTRACE": {"setpriv", "--bounding-set=-sys_ptrace"},
+		"CAP_SYS_ADMIN":  {"setpriv", "--bounding-set=-sys_admin"},
+		"PID namespace":  {"unshare", "--pid", "--fork", "--kill-child"},
+	} {
+		fixture := newMountFixture(t)
+		for _, expected := range []string{cause, "--allow-untraceable-callers"} {
+			expectOutput(t, exec.Command("timeout", slices.Concat([]string{"-s", "KILL", "5"}, launcher, fixture.getMountArguments())...), false, expected)
+		}
+		if fixture.isMounted() {
+			t.Errorf("the mount without %s has mounted", cause)
+		}
+	}
+}
+
+// startContainedMount starts a mount with its own PID namespace and /proc. It returns the root, and the process that has started it.
+func (fixture *mountFixture) startContainedMount(flags ...string) (root string, launcherPID int) {
+	launcher := exec.Command("unshare", slices.Concat([]string{"--pid", "--fork", "--kill-child", "--mount-proc"}, fixture.getMountArguments(), flags)...)
+	harness.RequireNoError(fixture.t, launcher.Start())
+	fixture.t.Cleanup(func() { _, _ = launcher.Process.Kill(), launcher.Wait() })
+	root = fmt.Sprintf("/proc/%d/root%s", launcher.Process.Pid, fixture.mountPoint)
+	harness.WaitUntil(fixture.t, "the contained mount answers", func() error { return unix.Access(filepath.Join(root, "scene"), unix.F_OK) })
+	return root, launcher.Process.Pid
+}
+
+func TestCallerOutsideThePIDNamespaceIsRefused(t *testing.T) {
+	first, second := startTwoMounts(t)
+	harness.RequireNoError(t, errors.Join(os.WriteFile(first.getPath("scene"), []byte("saved"), 0o644), second.detachMount(), second.process.Wait()))
+	root, launcherPID := second.startContainedMount()
+	scene, added := filepath.Join(root, "scene"), filepath.Join(root, "added")
+	_, readErr := os.ReadFile(scene)
+	_, listErr := os.ReadDir(root)
+	for call, err := range map[string]error{
+		"open": readErr, "opendir": listErr, "create": os.WriteFile(added, nil, 0o644), "mkdir": os.Mkdir(added, 0o755), "symlink": os.Symlink("scene", added),
+		"link": os.Link(scene, added), "rename": unix.Rename(scene, added), "unlink": unix.Unlink(scene), "chmod": os.Chmod(scene, 0), "truncate": os.Truncate(scene, 0),
+		"setxattr": unix.Setxattr(scene, "user.name", nil, 0),
+	} {
+		expectErrno(t, call, err, syscall.EACCES)
+	}
+	expectOutput(t, first.newShellCommand(0, nil, "echo $(ls) $(cat scene)."), true, "scene saved.")
+
+	namespaces := fmt.Sprintf("/proc/%d/ns/", launcherPID)
+	expectOutput(t, exec.Command("nsenter", "--pid="+namespaces+"pid_for_children", "--mount="+namespaces+"mnt", "cp", second.getPath("scene"), second.getPath("copy")), true, "")
+	harness.RequireNoError(t, harness.CheckContent(first.getPath("copy"), []byte("saved")))
+
+	root, _ = second.startContainedMount("-o", "allow_untraceable_callers")
+	harness.RequireNoError(t, harness.CheckContent(filepath.Join(root, "scene"), []byte("saved")))
+}
+
+func TestOpenIsRefusedOnceTheMountHasLostItsRoot(t *testing.T) {
+	first, second := startTwoMounts(t)
+	harness.RequireNoError(t, os.WriteFile(first.getPath("scene"), nil, 0o644))
+	root := int(openTestFile(t, second.mountPoint, os.O_RDONLY).Fd())
+	harness.RequireNoError(t, second.detachMount())
+	for name, flags := range map[string]int{"scene": unix.O_RDONLY, "added": unix.O_CREAT | unix.O_WRONLY} {
+		descriptor, err := unix.Openat(root, name, flags|unix.O_CLOEXEC, 0o644)
+		expectErrno(t, "open of "+name, err, syscall.EACCES)
+		_ = unix.Close(descriptor) // It is -1 unless the test has failed.
+	}
+	expectErrno(t, "access of the refused name", unix.Access(first.getPath("added"), unix.F_OK), syscall.ENOENT)
+}
