@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/schema"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 )
@@ -25,7 +26,7 @@ func RegisterAdmin(server *Server, client *admin.Client) {
 	})
 	Register(server, callAdmin, func(ctx context.Context, call *Call, encoded []byte) ([]byte, error) {
 		request := &pb.AdminRequest{}
-		if err := request.UnmarshalVT(encoded); err != nil {
+		if err := schema.Decode(request, encoded); err != nil {
 			return nil, fmt.Errorf("decode admin request: %w", err)
 		}
 		if _, isQuery := request.Kind.(*pb.AdminRequest_Query); !isQuery && !call.IsPrivileged() {

@@ -13,6 +13,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/schema"
 )
 
 const (
@@ -74,7 +75,7 @@ func decodeTree(root *pb.Inode, compressed []byte) (*Tree, error) {
 	manifest := new(pb.Manifest)
 	encoded, err := getDecoder().DecodeAll(compressed, nil)
 	if err == nil {
-		err = manifest.UnmarshalVTUnsafe(encoded)
+		err = schema.Decode(manifest, encoded)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode the manifest of %s: %w: %w", fragment.Format(root.Id), err, syscall.EIO)
@@ -124,7 +125,7 @@ func (node *Node) FindEntry(name string) *pb.Entry {
 // decodeNode returns a new message, which is valid although any mount may have written the manifest.
 func (tree *Tree) decodeNode(id uint64) (*pb.SealedNode, error) {
 	index, stored := fragment.GetSealedIndex(id), new(pb.SealedNode)
-	if index >= len(tree.encoded) || stored.UnmarshalVT(tree.encoded[index]) != nil || !isValidNode(stored, id) {
+	if index >= len(tree.encoded) || schema.Decode(stored, bytes.Clone(tree.encoded[index])) != nil || !isValidNode(stored, id) {
 		return nil, fmt.Errorf("the manifest has no valid node %s: %w", fragment.Format(id), syscall.EIO)
 	}
 	inode := stored.Inode

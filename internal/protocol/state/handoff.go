@@ -74,11 +74,14 @@ func (state *machine) applyRelease(command *pb.Release) *Result {
 // buildMoveRecord returns the successor of inode.LastMove. Both may be nil.
 func (state *machine) buildMoveRecord(inode *pb.Inode, candidate *pb.ReleaseCandidate, timeNs int64) *pb.MoveRecord {
 	if candidate.EndsLoan {
-		return inode.LastMove.GetBeforeLoan()
+		if encoded := inode.LastMove.GetBeforeLoan(); len(encoded) > 0 {
+			return decodeRow[pb.MoveRecord](encoded)
+		}
+		return nil
 	}
 	record := &pb.MoveRecord{SourceSite: state.site, TimeNs: timeNs, ReversalCount: candidate.ReversalCount, Reason: candidate.Reason}
 	if candidate.StartsLoan {
-		record.IsLoan, record.BeforeLoan, record.LoanId, record.LentVersion = true, inode.LastMove, candidate.LoanId, inode.Version
+		record.IsLoan, record.BeforeLoan, record.LoanId, record.LentVersion = true, Encode(inode.LastMove), candidate.LoanId, inode.Version
 	}
 	return record
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/schema"
 )
 
 const (
@@ -215,7 +216,7 @@ func Decode(encoded []byte) (*Set, error) {
 	plain, err := minlz.Decode(nil, encoded)
 	message := new(pb.WorkingSet)
 	if err == nil {
-		err = message.UnmarshalVT(plain)
+		err = schema.Decode(message, plain)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode working set: %w", err)

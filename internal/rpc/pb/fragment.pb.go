@@ -1275,8 +1275,8 @@ type MoveRecord struct {
 	// is_loan states that the fragment came without its extents, and will return to source_site. Only format
 	// version 2 has started loans.
 	IsLoan bool `protobuf:"varint,5,opt,name=is_loan,json=isLoan,proto3" json:"is_loan,omitempty"`
-	// before_loan is the record that the return restores.
-	BeforeLoan *MoveRecord `protobuf:"bytes,6,opt,name=before_loan,json=beforeLoan,proto3" json:"before_loan,omitempty"`
+	// before_loan is the encoded MoveRecord that the return restores. No message type may contain itself.
+	BeforeLoan []byte `protobuf:"bytes,6,opt,name=before_loan,json=beforeLoan,proto3" json:"before_loan,omitempty"`
 	// Only the replay of a log of that version sets these.
 	LoanId        uint64 `protobuf:"fixed64,7,opt,name=loan_id,json=loanId,proto3" json:"loan_id,omitempty"`
 	LentVersion   uint64 `protobuf:"varint,8,opt,name=lent_version,json=lentVersion,proto3" json:"lent_version,omitempty"`
@@ -1349,7 +1349,7 @@ func (x *MoveRecord) GetIsLoan() bool {
 	return false
 }
 
-func (x *MoveRecord) GetBeforeLoan() *MoveRecord {
+func (x *MoveRecord) GetBeforeLoan() []byte {
 	if x != nil {
 		return x.BeforeLoan
 	}
@@ -3283,7 +3283,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x05start\x18\x05 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\x04R\x03end\x12\x19\n" +
 	"\bis_flock\x18\a \x01(\bR\aisFlock\x12\x10\n" +
-	"\x03pid\x18\b \x01(\rR\x03pid\"\x8f\x02\n" +
+	"\x03pid\x18\b \x01(\rR\x03pid\"\xfb\x01\n" +
 	"\n" +
 	"MoveRecord\x12\x1f\n" +
 	"\vsource_site\x18\x01 \x01(\rR\n" +
@@ -3291,8 +3291,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12%\n" +
 	"\x0ereversal_count\x18\x03 \x01(\rR\rreversalCount\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x17\n" +
-	"\ais_loan\x18\x05 \x01(\bR\x06isLoan\x123\n" +
-	"\vbefore_loan\x18\x06 \x01(\v2\x12.roamfs.MoveRecordR\n" +
+	"\ais_loan\x18\x05 \x01(\bR\x06isLoan\x12\x1f\n" +
+	"\vbefore_loan\x18\x06 \x01(\fR\n" +
 	"beforeLoan\x12\x17\n" +
 	"\aloan_id\x18\a \x01(\x06R\x06loanId\x12!\n" +
 	"\flent_version\x18\b \x01(\x04R\vlentVersion\"p\n" +
@@ -3508,46 +3508,45 @@ var file_fragment_proto_depIdxs = []int32{
 	8,  // 10: roamfs.Slice.extent:type_name -> roamfs.Extent
 	9,  // 11: roamfs.SlicePatch.slices:type_name -> roamfs.Slice
 	0,  // 12: roamfs.Lock.type:type_name -> roamfs.LockType
-	13, // 13: roamfs.MoveRecord.before_loan:type_name -> roamfs.MoveRecord
-	17, // 14: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
-	19, // 15: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
-	20, // 16: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
-	22, // 17: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
-	12, // 18: roamfs.Operation.set_lock:type_name -> roamfs.Lock
-	24, // 19: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
-	29, // 20: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
-	21, // 21: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
-	16, // 22: roamfs.Operation.settle:type_name -> roamfs.Settle
-	25, // 23: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	26, // 24: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	27, // 25: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	30, // 26: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	31, // 27: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	32, // 28: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	33, // 29: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	35, // 30: roamfs.Operation.purge:type_name -> roamfs.Purge
-	34, // 31: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	28, // 32: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
-	18, // 33: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
-	18, // 34: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
-	18, // 35: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
-	8,  // 36: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
-	23, // 37: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	9,  // 38: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	1,  // 39: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	6,  // 40: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	5,  // 41: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	5,  // 42: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	5,  // 43: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
-	2,  // 44: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
-	8,  // 45: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	9,  // 46: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	8,  // 47: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	17, // 13: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
+	19, // 14: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
+	20, // 15: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
+	22, // 16: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
+	12, // 17: roamfs.Operation.set_lock:type_name -> roamfs.Lock
+	24, // 18: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
+	29, // 19: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
+	21, // 20: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
+	16, // 21: roamfs.Operation.settle:type_name -> roamfs.Settle
+	25, // 22: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	26, // 23: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	27, // 24: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	30, // 25: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	31, // 26: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	32, // 27: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	33, // 28: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	35, // 29: roamfs.Operation.purge:type_name -> roamfs.Purge
+	34, // 30: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	28, // 31: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
+	18, // 32: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	18, // 33: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	18, // 34: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
+	8,  // 35: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
+	23, // 36: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	9,  // 37: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	1,  // 38: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	6,  // 39: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	5,  // 40: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	5,  // 41: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	5,  // 42: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
+	2,  // 43: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
+	8,  // 44: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	9,  // 45: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	8,  // 46: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }

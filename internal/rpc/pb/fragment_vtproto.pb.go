@@ -381,9 +381,13 @@ func (m *MoveRecord) CloneVT() *MoveRecord {
 	r.ReversalCount = m.ReversalCount
 	r.Reason = m.Reason
 	r.IsLoan = m.IsLoan
-	r.BeforeLoan = m.BeforeLoan.CloneVT()
 	r.LoanId = m.LoanId
 	r.LentVersion = m.LentVersion
+	if rhs := m.BeforeLoan; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BeforeLoan = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2132,13 +2136,10 @@ func (m *MoveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x39
 	}
-	if m.BeforeLoan != nil {
-		size, err := m.BeforeLoan.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if len(m.BeforeLoan) > 0 {
+		i -= len(m.BeforeLoan)
+		copy(dAtA[i:], m.BeforeLoan)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BeforeLoan)))
 		i--
 		dAtA[i] = 0x32
 	}
@@ -4452,8 +4453,8 @@ func (m *MoveRecord) SizeVT() (n int) {
 	if m.IsLoan {
 		n += 2
 	}
-	if m.BeforeLoan != nil {
-		l = m.BeforeLoan.SizeVT()
+	l = len(m.BeforeLoan)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LoanId != 0 {
@@ -7855,7 +7856,7 @@ func (m *MoveRecord) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BeforeLoan", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7865,26 +7866,24 @@ func (m *MoveRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
+			m.BeforeLoan = append(m.BeforeLoan[:0], dAtA[iNdEx:postIndex]...)
 			if m.BeforeLoan == nil {
-				m.BeforeLoan = &MoveRecord{}
-			}
-			if err := m.BeforeLoan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+				m.BeforeLoan = []byte{}
 			}
 			iNdEx = postIndex
 		case 7:
@@ -14176,7 +14175,7 @@ func (m *MoveRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BeforeLoan", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14186,27 +14185,22 @@ func (m *MoveRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.BeforeLoan == nil {
-				m.BeforeLoan = &MoveRecord{}
-			}
-			if err := m.BeforeLoan.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.BeforeLoan = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 7:
 			if wireType != 1 {

@@ -11,6 +11,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
+	"github.com/guhl-pictures/roamfs/internal/rpc/schema"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
@@ -49,7 +50,7 @@ func (service *Service) serveRequest(ctx context.Context, encoded []byte, handle
 	var result extentrpc.Response
 	err := service.runUnlessClosed(ctx, func(ctx context.Context) (err error) {
 		request := &pb.ExtentRequest{}
-		if err := request.UnmarshalVTUnsafe(encoded); err != nil {
+		if err := schema.Decode(request, encoded); err != nil {
 			return fmt.Errorf("%w: %w", extentrpc.ErrInvalid, err)
 		}
 		if result, err = handle(ctx, request); errors.Is(err, store.ErrConflict) {

@@ -10,6 +10,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
+	"github.com/guhl-pictures/roamfs/internal/rpc/schema"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/server/gateway"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
@@ -22,7 +23,7 @@ const leaderTimeout = 5 * time.Second
 // handleAdminCall trusts a node to have checked the role of the caller that it forwards for.
 func (node *Node) handleAdminCall(ctx context.Context, caller pki.Identity, payload []byte) (transport.Payload, error) {
 	request := &pb.AdminRequest{}
-	if err := request.UnmarshalVTUnsafe(payload); err != nil {
+	if err := schema.Decode(request, payload); err != nil {
 		return transport.Payload{}, fmt.Errorf("decode admin request: %w", err)
 	}
 	if caller.Role == pki.RoleMount && request.GetChangeMembership() != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 )
 
 // A grant has all slices of its file, up to 30 MB, which would fill the slowest supported link for over 10 s.
@@ -18,7 +19,6 @@ const (
 	compressedField = 111
 	// minCompressedSliceCount is about 256 KiB, up to which a message overtakes the long ones on a link.
 	minCompressedSliceCount = 4096
-	maxDecompressedBytes    = 1 << 30
 )
 
 var (
@@ -27,7 +27,7 @@ var (
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecompressedBytes))
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(transport.MaxPayloadLength))
 		return decoder
 	})
 )

@@ -9,6 +9,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/schema"
 )
 
 // The numbers of the fields of pb.Message that routing needs.
@@ -86,6 +87,18 @@ func decodeMessage(payload []byte) (*pb.Message, error) {
 		unmarshal = message.UnmarshalVT
 	}
 	if err := unmarshal(payload); err != nil {
+		return nil, fmt.Errorf("decode message: %w", err)
+	}
+	return message, nil
+}
+
+// decodeMountMessage is decodeMessage for a sender that is not trusted.
+func decodeMountMessage(payload []byte) (*pb.Message, error) {
+	if len(payload) > maxMountMessageBytes {
+		return nil, fmt.Errorf("the message has %d bytes, the limit for a mount is %d", len(payload), maxMountMessageBytes)
+	}
+	message := &pb.Message{}
+	if err := schema.Decode(message, payload); err != nil {
 		return nil, fmt.Errorf("decode message: %w", err)
 	}
 	return message, nil

@@ -168,7 +168,8 @@ func FuzzMessageParsers(f *testing.F) {
 	}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_, _ = parseEnvelope(payload, 0)
-		message, err := decodeMessage(payload)
+		_, _ = decompressPayload(payload)
+		message, err := decodeMountMessage(payload)
 		if err != nil {
 			return
 		}

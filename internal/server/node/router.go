@@ -34,10 +34,7 @@ func newRouter(node *Node) *router {
 
 // receiveFromMount delivers a request only to a local leader: a mount is told where the leader is.
 func (router *router) receiveFromMount(conn *transport.Conn, payload []byte) error {
-	if len(payload) > maxMountMessageBytes {
-		return fmt.Errorf("the message has %d bytes, the limit for a mount is %d", len(payload), maxMountMessageBytes)
-	}
-	message, err := decodeMessage(payload)
+	message, err := decodeMountMessage(payload)
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ func FuzzShardReceive(f *testing.F) {
 		world := newFuzzWorld(t, seed)
 		for index := range fuzzMessageCount {
 			message := world.buildRequest()
-			if decoded, err := decodeMessage(payload); err == nil && index == fuzzMessageCount/2 {
+			if decoded, err := decodeMountMessage(payload); err == nil && index == fuzzMessageCount/2 {
 				message = decoded
 			}
 			world.sendFromMount(message)
