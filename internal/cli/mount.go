@@ -159,6 +159,7 @@ func (o *mountOptions) checkPrivileges() error {
 
 func collectMountMetrics(sink metrics.Sink, attached *fusefs.Mount, mounted *volume.Volume) {
 	sink.AddCounter("mount_fuse_requests_total", "Requests that the kernel has sent.", attached.GetRequestCount())
+	sink.AddCounter("mount_wait_timeouts_total", "Waits for a lock of the kernel that only a timeout has ended.", attached.GetWaitTimeoutCount())
 	counts := mounted.GetCacheCounts()
 	sink.AddCounter("mount_metadata_hits_total", "Reads of fragments that a lease answered.", int64(counts.MetadataHits))
 	sink.AddCounter("mount_metadata_misses_total", "Reads of fragments that needed a request.", int64(counts.MetadataMisses))

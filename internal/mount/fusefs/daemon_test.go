@@ -97,6 +97,8 @@ type Counts struct {
 	Syncs, Demands int64
 	// AttributeChanges counts the calls of Backend.SetAttributes.
 	AttributeChanges int64
+	// WaitTimeouts is the total of Mount.GetWaitTimeoutCount.
+	WaitTimeouts int64
 }
 
 func runDaemon(mountPoint string) error {
@@ -216,6 +218,7 @@ func (daemon *Daemon) TakeCounts(_ bool, counts *Counts) error {
 	}
 	counts.Syncs, counts.Demands = daemon.backend.syncCount.Swap(0), daemon.backend.demandCount.Swap(0)
 	counts.AttributeChanges = daemon.backend.attributeChangeCount.Swap(0)
+	counts.WaitTimeouts = daemon.fs.cache.GetWaitTimeoutCount()
 	return nil
 }
 

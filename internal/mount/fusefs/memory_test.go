@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -193,6 +194,7 @@ func (backend *memoryBackend) ListDirectory(_ context.Context, directory uint64)
 		}
 		listing.Entries = append(listing.Entries, &pb.Entry{Name: []byte(name), Child: id, FileType: syscall.S_IFREG})
 	}
+	slices.SortFunc(listing.Entries, func(first, second *pb.Entry) int { return bytes.Compare(first.Name, second.Name) })
 	return listing, nil
 }
 

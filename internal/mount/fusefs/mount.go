@@ -91,6 +91,9 @@ func (mount *Mount) SetExitCommand(arguments []string) { mount.watchdog.SetExitC
 // GetInvalidator returns the Invalidator that the backend must call.
 func (mount *Mount) GetInvalidator() volume.Invalidator { return mount.cache }
 
+// GetWaitTimeoutCount returns the number of waits for a lock of the kernel that only a timeout has ended.
+func (mount *Mount) GetWaitTimeoutCount() int64 { return mount.cache.GetWaitTimeoutCount() }
+
 // GetDeviceNumber returns the device number of the mount, as in stat(2).
 func (mount *Mount) GetDeviceNumber() (major, minor int) { return mount.device.GetNumber() }
 

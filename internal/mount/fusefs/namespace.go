@@ -41,10 +41,11 @@ func (fs *fileSystem) fillInode(name kernelcache.Name, output *fuse.EntryOut, gr
 
 // fillCreatedInode gives no timeouts: the kernel applies the reply to a creation even if it raced
 // with an invalidation.
-func (fs *fileSystem) fillCreatedInode(name kernelcache.Name, output *fuse.EntryOut, attributes volume.Attributes) {
+func (fs *fileSystem) fillCreatedInode(request request, name kernelcache.Name, output *fuse.EntryOut, attributes volume.Attributes) {
 	attributes.Expiry = 0
 	time.Sleep(fs.cache.GetChangeDelay(&attributes))
 	fs.fillInode(name, output, new(fs.cache.BeginGrant()), &attributes)
+	fs.cache.RecordMutation(request.getThread(), name)
 }
 
 // beginMutation returns ESTALE if the kernel should first look up names again. The new lookups get
@@ -81,7 +82,7 @@ func (fs *fileSystem) createName(request request, name volume.Name, create func(
 	}
 	entry, err := create()
 	if err == nil {
-		fs.fillCreatedInode(request.getKernelName(name.Name), fusedev.NewOutput[fuse.EntryOut](request.Request), entry.Attributes)
+		fs.fillCreatedInode(request, request.getKernelName(name.Name), fusedev.NewOutput[fuse.EntryOut](request.Request), entry.Attributes)
 	}
 	return err
 }
@@ -152,6 +153,7 @@ func (fs *fileSystem) removeName(request request) error {
 	if err == nil {
 		fs.cache.RecordDentry(kernelName, 0)
 		fs.cache.RecordUnlink(child)
+		fs.cache.RecordMutation(request.getThread(), kernelName)
 	}
 	return err
 }
@@ -215,6 +217,7 @@ func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNod
 	if err := fs.backend.Rename(fs.applyRequiredChild(ctx, request), request.getCaller(), source, target, flags); err != nil {
 		return err
 	}
+	fs.cache.RecordMutation(request.getThread(), from, to)
 	if fs.cache.MoveDentry(from, to, flags&unix.RENAME_EXCHANGE != 0); flags == 0 {
 		fs.cache.RecordUnlink(replaced)
 	}

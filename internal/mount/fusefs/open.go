@@ -118,7 +118,7 @@ func (fs *fileSystem) createFile(request request) error {
 	handle, attributes, err := fs.createOrOpen(request, name, input)
 	if err == nil {
 		output := fusedev.NewOutput[fuse.CreateOut](request.Request)
-		fs.fillCreatedInode(request.getKernelName(name.Name), &output.EntryOut, attributes)
+		fs.fillCreatedInode(request, request.getKernelName(name.Name), &output.EntryOut, attributes)
 		output.OpenOut = fs.registerHandle(request, &grant, handle, &attributes, input.Flags)
 	}
 	return err
@@ -162,6 +162,7 @@ func (fs *fileSystem) flushFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.FlushIn](request.Request)
 	file := fs.files.getState(input.Fh)
 	fs.recordEarlierRequest(request)
+	fs.cache.RecordCaller(request.getThread())
 	var err error
 	if file.kind.MayStore {
 		if err = fs.mappings.WaitForStores(request.id); err != nil {

@@ -45,6 +45,8 @@ type Cache struct {
 	aliasCount   atomic.Uint64
 	// expirationCount counts the directories that have an expiration.
 	expirationCount atomic.Int32
+	// waitTimeoutCount is the result of GetWaitTimeoutCount.
+	waitTimeoutCount atomic.Int64
 	// lastCallers has the latest Caller of each thread, indexed by the thread's low bits.
 	lastCallers [threadSlotCount]atomic.Uint64
 	// lookupStates is indexed by thread.
@@ -126,6 +128,12 @@ func New(kernel Notifier, logger *slog.Logger) *Cache {
 func (cache *Cache) Forget(nodeID, count uint64) {
 	cache.updateNode(nodeID, func(node *node) { node.lookupCount -= min(count, node.lookupCount) })
 }
+
+// RecordWaitTimeout records that only a timeout has ended the wait of a request for a lock of the kernel.
+func (cache *Cache) RecordWaitTimeout() { cache.waitTimeoutCount.Add(1) }
+
+// GetWaitTimeoutCount returns the number of calls of RecordWaitTimeout.
+func (cache *Cache) GetWaitTimeoutCount() int64 { return cache.waitTimeoutCount.Load() }
 
 // getStripe returns the same stripe for a fragment ID and for each of its node IDs.
 func (cache *Cache) getStripe(id uint64) *stripe {

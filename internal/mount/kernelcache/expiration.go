@@ -2,6 +2,7 @@ package kernelcache
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -30,6 +31,8 @@ const (
 	progressTimeout = 5 * time.Millisecond
 	// settleInterval is the period of the wait for revalidations.
 	settleInterval = time.Millisecond
+	// stallDuration outlasts the wait for revalidations. A longer wait during which no request holds the lock is a deadlock.
+	stallDuration = 2 * ReplyMargin
 )
 
 // expiration empties the names of one directory.
@@ -40,6 +43,8 @@ type expiration struct {
 	isBlocking atomic.Bool
 	// lastProgress is the latest instant at which the directory's lock was needed and not blocked on.
 	lastProgress atomic.Int64
+	// hasTimedOut states that the timeouts of the names have ended before the notifications.
+	hasTimedOut atomic.Bool
 }
 
 // invalidateDirectory returns once the kernel uses no name of nodeID that has a timeout now.
@@ -111,7 +116,7 @@ func (cache *Cache) AdmitWalk(attributes *volume.Attributes, listDirectory func(
 			listing, err := listDirectory(ctx, attributes.ID)
 			cancel()
 			// The notification makes the kernel ignore this reply, so that the next walk is checked too.
-			if err == nil && cache.isCurrent(nodeID, attributes, listing.Entries) && cache.checkNotification(cache.kernel.InvalidateAttributes(nodeID)) {
+			if err == nil && cache.waitUntilCurrent(nodeID, running, attributes, listing.Entries) && cache.checkNotification(cache.kernel.InvalidateAttributes(nodeID)) {
 				attributes.Expiry = 0
 				break
 			}
@@ -120,17 +125,34 @@ func (cache *Cache) AdmitWalk(attributes *volume.Attributes, listDirectory func(
 	}
 }
 
+// waitUntilCurrent reports whether isCurrent became true before the end of running.
+func (cache *Cache) waitUntilCurrent(nodeID uint64, running *expiration, attributes *volume.Attributes, entries []*pb.Entry) bool {
+	cache.updateNode(nodeID, (*node).pruneNames)
+	for idleSince := getNow(); !cache.isCurrent(nodeID, attributes, entries); {
+		if cache.getStripe(nodeID).lockerCount.Load() > 0 {
+			idleSince = getNow()
+		}
+		if !running.waitFor(settleInterval) {
+			continue
+		}
+		if running.hasTimedOut.Load() && getNow() > idleSince.addDuration(stallDuration) {
+			cache.RecordWaitTimeout()
+		}
+		return false
+	}
+	return true
+}
+
 // isCurrent reports whether the kernel has the permissions of attributes, and no name that differs from entries.
 func (cache *Cache) isCurrent(nodeID uint64, attributes *volume.Attributes, entries []*pb.Entry) (isCurrent bool) {
 	cache.updateNode(nodeID, func(directory *node) {
-		directory.pruneNames()
 		isCurrent = directory.sent.hasPermissions(attributes)
 		for name, record := range directory.names {
 			var current uint64
 			if index, exists := listing.SearchEntries(entries, name); exists {
 				current = entries[index].Child
 			}
-			isCurrent = isCurrent && (record.isReplaced || !record.isUnknown && record.child == current)
+			isCurrent = isCurrent && (cache.isReplaced(&record) || !record.isUnknown && record.child == current)
 		}
 	})
 	return isCurrent
@@ -204,7 +226,9 @@ func (cache *Cache) expireNames(nodeID uint64, state directoryState, running *ex
 			finish()
 		}
 	}()
-	<-ctx.Done()
+	if <-ctx.Done(); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		running.hasTimedOut.Store(true)
+	}
 }
 
 // notifyNames reports whether no name of state has a timeout any more.

@@ -31,8 +31,10 @@ type nameRecord struct {
 	// isSuperseded states that a later LOOKUP was answered without a timeout. The kernel may
 	// process the two replies in either order, so a recall still invalidates the name.
 	isSuperseded bool
-	// isReplaced states that a mutation has begun since, so the kernel has processed both.
+	// isReplaced states that the dentry has lost the timeout, and that no reply which could restore it is unprocessed.
 	isReplaced bool
+	// mutator, unless it is nil, is the request of this mount that has changed the name. Its reply replaces the dentry.
+	mutator *Caller
 	// isUnknown states that the timeout may belong to another fragment than child.
 	isUnknown bool
 }
@@ -84,7 +86,7 @@ func (grant *Grant) addNameLocked(directory *node, name Name, child uint64, leas
 	}
 	timeout := grant.extendValidity(grant.cache.getStripe(name.DirectoryNodeID), &record.validity, leaseExpiry, maxValidity)
 	if timeout > 0 {
-		record.isSuperseded, record.isReplaced, record.child = false, false, child
+		record.isSuperseded, record.isReplaced, record.mutator, record.child = false, false, nil, child
 		directory.names[name.Name], grant.names = record, append(grant.names, name)
 	}
 	return timeout
@@ -138,7 +140,8 @@ func (cache *Cache) markMutated(names []volume.Name) (nodeIDs []uint64) {
 			cache.updateNode(nodeID, func(directory *node) {
 				directory.contendedUntil = getNow().addDuration(contentionDuration)
 				directory.mutatedUntil = directory.contendedUntil
-				if record := directory.names[name.Name]; record.isSuperseded {
+				record := directory.names[name.Name]
+				if record.isSuperseded || cache.isReplaced(&record) {
 					record.isReplaced = true
 					directory.names[name.Name] = record
 				} else if record.expiry > getNow() {
@@ -148,6 +151,25 @@ func (cache *Cache) markMutated(names []volume.Name) (nodeIDs []uint64) {
 		}
 	}
 	return nodeIDs
+}
+
+// RecordMutation records that the request of caller has changed names. The kernel gives their dentries no timeout when it
+// processes the reply, except one that a rename moves there, for which MoveName has made the record unknown.
+func (cache *Cache) RecordMutation(caller Caller, names ...Name) {
+	for _, name := range names {
+		cache.updateNode(name.DirectoryNodeID, func(directory *node) {
+			record, isRecorded := directory.names[name.Name]
+			if isRecorded && !record.isUnknown {
+				record.mutator = new(caller)
+				directory.names[name.Name] = record
+			}
+		})
+	}
+}
+
+// isReplaced reports whether the kernel is known to have dropped the timeout of record.
+func (cache *Cache) isReplaced(record *nameRecord) bool {
+	return record.isReplaced || record.mutator != nil && cache.hasLaterRequest(*record.mutator)
 }
 
 // MoveName records that a rename may give the dentry of source, with any timeout, the name target.

@@ -38,8 +38,13 @@ func (cache *Cache) addRevalidation(directory *node, caller Caller, grantedAt in
 }
 
 func (cache *Cache) isProcessed(thread uint32, reply revalidation) bool {
-	last := cache.lastCallers[thread%threadSlotCount].Load()
-	return reply.settleTime <= getNow() || thread != 0 && uint32(last>>32) == thread && uint32(last) != reply.request
+	return reply.settleTime <= getNow() || cache.hasLaterRequest(Caller{thread, reply.request})
+}
+
+// hasLaterRequest reports whether the thread of caller is known to have sent another synchronous request.
+func (cache *Cache) hasLaterRequest(caller Caller) bool {
+	last := cache.lastCallers[caller.Thread%threadSlotCount].Load()
+	return caller.Thread != 0 && uint32(last>>32) == caller.Thread && uint32(last) != caller.Request
 }
 
 // isAnyUnprocessed reports whether the kernel may still apply one of replies. It deletes the others.
