@@ -109,7 +109,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	if mounted.HasRootSquash() {
 		attached.CheckSquashedAccess = mounted.CheckSquashedAccess
 	}
-	registry.MustRegister(metrics.Collector(func(sink metrics.Sink) { collectMountMetrics(sink, mounted) }))
+	registry.MustRegister(metrics.Collector(func(sink metrics.Sink) { collectMountMetrics(sink, attached, mounted) }))
 
 	ctx, stop := context.WithCancel(ctx)
 	var controlServer sync.WaitGroup
@@ -140,7 +140,8 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	return errors.Join(listenErr, serveErr, err)
 }
 
-func collectMountMetrics(sink metrics.Sink, mounted *volume.Volume) {
+func collectMountMetrics(sink metrics.Sink, attached *fusefs.Mount, mounted *volume.Volume) {
+	sink.AddCounter("mount_fuse_requests_total", "Requests that the kernel has sent.", attached.GetRequestCount())
 	counts := mounted.GetCacheCounts()
 	sink.AddCounter("mount_metadata_hits_total", "Reads of fragments that a lease answered.", int64(counts.MetadataHits))
 	sink.AddCounter("mount_metadata_misses_total", "Reads of fragments that needed a request.", int64(counts.MetadataMisses))

@@ -18,6 +18,7 @@ type simUpOptions struct {
 	topologyPath, placement                      string
 	replacementTimeout                           time.Duration
 	hasLANFaults, hasCachedReads, isDetached     bool
+	hasMetrics                                   bool
 }
 
 func newSimUpCommand() *cobra.Command {
@@ -66,6 +67,7 @@ A topology file is TOML. Only the site names are required; flags override it:
 	flags.BoolVar(&options.hasCachedReads, "cached-reads", false, "start the mounts with --cached-reads")
 	flags.BoolVar(&options.hasLANFaults, "lan-faults", false,
 		`send LAN traffic through the emulator too: allows "sim node isolate", but adds latency`)
+	flags.BoolVar(&options.hasMetrics, "metrics", false, `serve each process's metrics and profiles at its metrics_address in "sim status --json"`)
 	flags.BoolVar(&options.isDetached, "detach", false, "return once the mounts work, and leave the cluster running")
 	return command
 }
@@ -131,6 +133,9 @@ func (o *simUpOptions) applyFlags(flags *pflag.FlagSet, topology *sim.Topology) 
 	}
 	if flags.Changed("cached-reads") {
 		topology.HasCachedReads = o.hasCachedReads
+	}
+	if flags.Changed("metrics") {
+		topology.HasMetrics = o.hasMetrics
 	}
 	if flags.Changed("lan-faults") {
 		topology.HasLANFaults = o.hasLANFaults

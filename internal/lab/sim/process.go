@@ -43,6 +43,8 @@ type process struct {
 	directory Directory
 	// address is where a node listens.
 	address string
+	// metricsAddress is "" without Topology.HasMetrics.
+	metricsAddress string
 	// isolation is closed while the process is cut off from all others.
 	isolation wan.Gate
 	// clockOffsetNs is the content of the file that the process adds to the wall clock.
@@ -98,6 +100,9 @@ func (p *process) getPath() string {
 
 func (p *process) getArguments(topology *Topology) []string {
 	arguments := []string{string(p.kind), "--cluster", p.getClusterPath(), "--cert", p.getCertificatePath()}
+	if p.metricsAddress != "" {
+		arguments = append(arguments, "--metrics-address", p.metricsAddress)
+	}
 	if p.kind == KindNode {
 		arguments = append(arguments, "--name", p.id, "--data")
 	} else if topology.HasCachedReads {

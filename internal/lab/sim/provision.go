@@ -26,6 +26,9 @@ func (s *supervisor) defineProcesses() {
 		addProcess := func(kind ProcessKind, index int, role pki.Role) *process {
 			p := &process{kind: kind, id: FormatProcessID(site.Name, index), site: site.Name, directory: s.directory}
 			p.identity = pki.Identity{Role: role, Site: uint32(siteIndex + 1), Name: p.id}
+			if s.topology.HasMetrics {
+				p.metricsAddress = s.network.addresses.getMetricsAddress(kind, siteIndex+1, index)
+			}
 			s.processes = append(s.processes, p)
 			return p
 		}

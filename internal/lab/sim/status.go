@@ -45,6 +45,8 @@ type ProcessStatus struct {
 	LogPath         string `json:"log"`
 	ClusterPath     string `json:"cluster_file"`
 	CertificatePath string `json:"cert_file"`
+	// MetricsAddress is "" without Topology.HasMetrics.
+	MetricsAddress string `json:"metrics_address,omitempty"`
 }
 
 // LinkStatus describes the link between two sites. The emulator counts TCP payload bytes from the
@@ -106,7 +108,7 @@ func (s *supervisor) buildStatus() Status {
 func (p *process) getStatus() ProcessStatus {
 	status := ProcessStatus{
 		ID: p.id, State: StateDown, IsIsolated: p.isolation.IsClosed(),
-		LogPath: p.getLogPath(), ClusterPath: p.getClusterPath(), CertificatePath: p.getCertificatePath(),
+		LogPath: p.getLogPath(), ClusterPath: p.getClusterPath(), CertificatePath: p.getCertificatePath(), MetricsAddress: p.metricsAddress,
 	}
 	if p.kind == KindNode {
 		status.DataDirectory = p.getPath()

@@ -58,6 +58,9 @@ type Topology struct {
 	HasLANFaults bool `toml:"lan_faults"`
 	// HasCachedReads starts the mounts with --cached-reads (see mount.Mount.HasCachedReads).
 	HasCachedReads bool `toml:"cached_reads"`
+	// HasMetrics starts every process with --metrics-address, which costs a socket each. It is off because that address
+	// serves profiles to all local users. Set it to count or profile a workload (journal/regression-suite.md).
+	HasMetrics bool `toml:"metrics"`
 	// ReplacementTimeout, ScrubPause and Placement are copied to the cluster file.
 	ReplacementTimeout tomlfile.Duration `toml:"replacement_timeout"`
 	ScrubPause         tomlfile.Duration `toml:"scrub_pause"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -46,6 +47,7 @@ type fileSystem struct {
 	splitReads  splitReads
 	// checkSquashedAccess is nil without root squash.
 	checkSquashedAccess AccessCheck
+	requestCount        atomic.Int64
 }
 
 // request is a FUSE request with the fragment that it addresses.
@@ -118,6 +120,7 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 }
 
 func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
+	fs.requestCount.Add(1)
 	if message.Opcode >= fusedev.OpcodeCount || operations[message.Opcode].serve == nil {
 		return syscall.ENOSYS
 	}

@@ -90,6 +90,14 @@ func (mount *Mount) GetInvalidator() volume.Invalidator { return mount.cache }
 // GetDeviceNumber returns the device number of the mount, as in stat(2).
 func (mount *Mount) GetDeviceNumber() (major, minor int) { return mount.device.GetNumber() }
 
+// GetRequestCount returns the number of FUSE requests that the mount has received.
+func (mount *Mount) GetRequestCount() int64 {
+	if fs := mount.served.Load(); fs != nil {
+		return fs.requestCount.Load()
+	}
+	return 0
+}
+
 func (mount *Mount) chooseReadPolicy() cachePolicy {
 	switch {
 	case !mount.HasCachedReads:

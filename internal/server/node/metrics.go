@@ -44,19 +44,21 @@ func newCounters(node *Node, credentials *pki.Credentials) *counters {
 func (node *Node) NewMetricsHandler() http.Handler { return metrics.NewHandler(node.metrics.registry) }
 
 func (node *Node) collectReplicas(sink metrics.Sink) {
-	var voterCount, learnerCount, leaderCount, degradedCount, applyLag float64
+	var voterCount, learnerCount, leaderCount, degradedCount, applyLag, appliedCount float64
 	for _, group := range node.host.GetStatus().Groups {
 		voterCount += convertBool(group.HasReplica && !group.IsLearner)
 		learnerCount += convertBool(group.HasReplica && group.IsLearner)
 		leaderCount += convertBool(group.IsLeader)
 		degradedCount += convertBool(group.IsLeader && len(listHealthyVoters(group)) < len(group.Members))
 		applyLag += float64(group.CommitIndex - min(group.AppliedIndex, group.CommitIndex))
+		appliedCount += float64(group.AppliedIndex)
 	}
 	sink.AddGauge("raft_voters", "Local replicas that vote.", voterCount)
 	sink.AddGauge("raft_learners", "Local replicas that are catching up.", learnerCount)
 	sink.AddGauge("raft_leaders", "Groups that this node leads.", leaderCount)
 	sink.AddGauge("raft_degraded_groups", "Led groups with a member that is silent or behind.", degradedCount)
 	sink.AddGauge("raft_unapplied_entries", "Committed log entries that are not yet applied.", applyLag)
+	sink.AddGauge("raft_applied_entries", "Sum of the applied log indices of the local replicas.", appliedCount)
 	sink.AddGauge("node_degraded", "Whether the node is too slow for its roles, or cannot write its state.", convertBool(node.health.degradation.Load() != nil))
 	sink.AddGauge("site_map_version", "Version of the site map that the node acts on.", float64(node.watcher.GetMap().Version))
 	sink.AddGauge("mounts", "Connected mounts.", float64(node.router.mounts.getCount()))
