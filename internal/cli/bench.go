@@ -30,6 +30,8 @@ func newBenchCommand() *cobra.Command {
 		newBenchNodeKillCommand(),
 		newBenchInterferenceCommand(),
 		newBenchSealCommand(),
+		newBenchRegressionCommand(),
+		newBenchTrialCommand(),
 	)
 }
 

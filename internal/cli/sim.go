@@ -8,6 +8,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/lab/sim"
 )
 
+const defaultSimDirectory = ".roamfs-sim"
+
 func newSimCommand() *cobra.Command {
 	command := newGroupCommand("sim", "Run a cluster of several sites on this machine, and inject faults",
 		`  roamfs sim up --detach
@@ -25,7 +27,7 @@ func newSimCommand() *cobra.Command {
 		newSimSiteCommand(),
 		newSimSuperviseCommand(),
 	)
-	command.PersistentFlags().String("dir", ".roamfs-sim", "directory that holds all of the simulation's state")
+	command.PersistentFlags().String("dir", defaultSimDirectory, "directory that holds all of the simulation's state")
 	return command
 }
 

@@ -108,11 +108,18 @@ func (o SuiteOptions) checkSuite(knownNames []string) error {
 			return fmt.Errorf("unknown case %q, expected one of %q", name, knownNames)
 		}
 	}
-	if !(o.Scale > 0 && o.Scale <= 100) {
-		return fmt.Errorf("--scale must be above 0 and at most 100, got %g", o.Scale)
+	if err := checkScale(o.Scale); err != nil {
+		return err
 	}
 	if o.SiteCount < 2 || o.SiteCount > sim.DefaultSiteCount {
 		return fmt.Errorf("--sites must be from 2 to %d, got %d", sim.DefaultSiteCount, o.SiteCount)
+	}
+	return nil
+}
+
+func checkScale(scale float64) error {
+	if !(scale > 0 && scale <= 100) {
+		return fmt.Errorf("--scale must be above 0 and at most 100, got %g", scale)
 	}
 	return nil
 }

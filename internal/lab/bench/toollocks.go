@@ -26,11 +26,9 @@ func runLocked(path string, run func() error) error {
 	if err != nil {
 		return err
 	}
-	for err = syscall.EINTR; errors.Is(err, syscall.EINTR); {
-		err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX)
-	}
+	err = setFileLock(file, syscall.LOCK_EX)
 	if err == nil {
-		err = errors.Join(run(), syscall.Flock(int(file.Fd()), syscall.LOCK_UN))
+		err = errors.Join(run(), setFileLock(file, syscall.LOCK_UN))
 	}
 	return errors.Join(err, file.Close())
 }

@@ -66,3 +66,18 @@ func (file File) VerifyMapping(root string) (int64, error) {
 func (file File) VerifyMissing(root, suffix string) error {
 	return verifyExistence(file.GetPath(root)+suffix, false)
 }
+
+// BuildContent returns the whole content.
+func (file File) BuildContent() []byte {
+	content := make([]byte, file.spec.size)
+	file.spec.key.fillBuffer(content, 0)
+	return content
+}
+
+// VerifyContent fails unless content is the whole content.
+func (file File) VerifyContent(content []byte) error {
+	if int64(len(content)) != file.spec.size || !file.spec.key.verifyBuffer(content, 0) {
+		return fmt.Errorf("%w: %s has %d bytes that differ from the %d written", errMismatch, file.spec.relativePath, len(content), file.spec.size)
+	}
+	return nil
+}
