@@ -1,9 +1,24 @@
-# Bug 144 (open): `site remove` does not name the sealed trees whose bytes it gives up
+# Bug 144: `site remove` gave up sealed bytes without a warning
 
-**Known** as a remainder of [bug 530](bug-530-move-hides-sealed-bytes.md). `move` counts such trees, but an operator who retires a site without it learns of them only from `fsck --repair`.
+**Known** as a remainder of [bug 530](bug-530-move-hides-sealed-bytes.md). An operator who retired a site learnt of such trees only from `fsck --repair`, when they were lost.
 
-**Cause.** `site remove` is made for a lost site, and checks only that the site is unreachable. It does not list the files that the site owns either.
+**Cause.** `site remove` was made for a lost site, and checked only that the site was unreachable.
 
-**No fix was tried.** A list helps only before the removal, which needs a scan of all metadata, and a confirmation that the recovery from a real loss would also have to give.
+**Fix.** It runs the repair's audit as if the site were removed, changes nothing, and stops unless the list is empty or `--accept-loss` is given. A site that still serves is scanned too, so the list then has each of its fragments.
+A fragment that moves between two remaining sites can escape one scan, so scans repeat until they have together verified every name, as in the repair. What three scans leave open is listed, not dropped.
 
-**Test** (Linux 7.3.0-fc-v892): `operator/move_hides_sealed_bytes_at_other_site --no-move`, an expected failure.
+**The site can return during the scan**, which takes long in a large cluster, and get a file. Invariant: no shard message passes between the site and the others from the start of the scan to the removal. Options:
+
+- Scan again after the fence: too late, the fence is permanent.
+- A block in the site map: it outlives a killed command, and leaves a healthy site cut off until somebody clears it.
+- Compare the links' silence before and after: leaves the time of the commits open.
+- Chosen: a lease of 30 s in each node's memory, renewed each second. A node answers with an ID that changes after a restart or a lapse, and the removal requires the first IDs.
+
+A node that is down at each renewal has no block. To pass a message, it must start and win an election between two renewals, or after the last one, while the site returns too.
+
+**Lost directories inside a lost one.** The repair named only the rebuilt parent, since no entry survives. Path pins know some of those names, so it now lists them as `lost`. The other names are stored nowhere.
+
+**Cost.** One scan of the metadata per `site remove`, and three if a handoff or transaction stays open. One atomic load per shard message between sites.
+
+**Tests.** `TestRetiredSiteIsRemovedOnlyOnceNothingWouldBeLost`, `TestRemovalListsAHandoffThatTheSiteHasNotAcknowledged`, `TestBlockedSiteGetsNoFragment`,
+`TestRemovalFailsIfANodeHasRestartedDuringTheBlock`, `TestRepairNamesLostDirectoriesWhoseParentWasLostToo`, and `operator/move_hides_sealed_bytes_at_other_site --no-move`.

@@ -33,9 +33,13 @@ func startRecoveryCluster(t *testing.T, nodeCount uint32) *harness.Cluster {
 	return harness.StartCluster(t, topology)
 }
 
-func removeSite(t *testing.T, cluster *harness.Cluster, name string) error {
+func runSiteRemove(t *testing.T, cluster *harness.Cluster, arguments ...string) ([]byte, error) {
 	status := cluster.ReadStatus()
-	_, err := harness.Program.RunCommand(t.Context(), "site", "remove", name, "--cluster", status.AdminClusterPath, "--cert", status.AdminCertificatePath)
+	return harness.Program.RunCommand(t.Context(), append([]string{"site", "remove", "--cluster", status.AdminClusterPath, "--cert", status.AdminCertificatePath}, arguments...)...)
+}
+
+func removeSite(t *testing.T, cluster *harness.Cluster, name string) error {
+	_, err := runSiteRemove(t, cluster, name, "--accept-loss")
 	return err
 }
 
@@ -202,6 +206,8 @@ func TestExtentsOfRemovedSiteAreListedAndNeverReadAsZeros(t *testing.T) {
 		})
 	}
 	cluster.RunSimCommand("site", "destroy", "london")
+	const label = "has bytes only at the site: "
+	requireRefusedRemoval(t, cluster, "--accept-loss", label+`"/shot/cached"`, label+`"/shot/large"`, label+`"/shot/link"`)
 	harness.RequireNoError(t, removeSite(t, cluster, "london"))
 
 	requireRepair(t, cluster, "tokyo-1", repairOutput{Incomplete: []string{"/shot/large", "/shot/link"}})

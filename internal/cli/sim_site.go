@@ -8,7 +8,7 @@ import (
 
 func newSimSiteCommand() *cobra.Command {
 	return newGroupCommand("site", "Destroy a site, or add it again as a new one", `  roamfs sim site destroy london
-  roamfs site remove london --cluster .roamfs-sim/private/admin.toml --cert .roamfs-sim/private/admin.pem
+  roamfs site remove london --accept-loss --cluster .roamfs-sim/private/admin.toml --cert .roamfs-sim/private/admin.pem
   roamfs fsck .roamfs-sim/mnt/tokyo-1 --repair
   roamfs sim site add london`,
 		newSimSiteActionCommand("destroy", "Kill the nodes and mounts of a site, and empty its disks", (*sim.Simulation).DestroySite),

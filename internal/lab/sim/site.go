@@ -117,7 +117,7 @@ func (c controlService) AddSite(name string, _ *struct{}) error {
 				return err
 			}
 		} else if int(previousNumber) <= len(c.topology.Sites) {
-			return fmt.Errorf("site %q is a member: run \"roamfs site remove %[1]s --cluster %s --cert %s\" first",
+			return fmt.Errorf("site %q is a member: run \"roamfs site remove %[1]s --accept-loss --cluster %s --cert %s\" first",
 				name, c.directory.getPrivatePath(adminClusterFileName), c.directory.getPrivatePath(adminCertificateName))
 		}
 		if err := c.runWithAdminClient(func(client *admin.Client) error { return c.announceSite(c.ctx, client, name) }); err != nil {

@@ -80,6 +80,7 @@ func (recovery *siteRecovery) serveRecover(request *pb.Recover) *pb.Reply {
 	case *pb.Recover_Fence:
 		recovery.finishFence()
 		reply.Stranded, reply.StrandedInodes = recovery.view.ListStranded()
+		reply.PinnedDirectories = slices.DeleteFunc(recovery.view.ListPins(0, math.MaxInt), fragment.IsSealed)
 		reply.SealedCopies, reply.InDoubtIntents = recovery.listSealedCopies(), recovery.listInDoubtIntents()
 	case *pb.Recover_FindDecisions:
 		reply.Decisions = recovery.findDecisions(step.FindDecisions.GetTransactions())

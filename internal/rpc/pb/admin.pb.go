@@ -98,6 +98,7 @@ type AdminRequest struct {
 	//	*AdminRequest_RecoverShard
 	//	*AdminRequest_AcceptDisks
 	//	*AdminRequest_ConfirmRemoval
+	//	*AdminRequest_BlockSites
 	//	*AdminRequest_ReportTraffic
 	//	*AdminRequest_SummarizeTraffic
 	Kind          isAdminRequest_Kind `protobuf_oneof:"kind"`
@@ -237,6 +238,15 @@ func (x *AdminRequest) GetConfirmRemoval() uint32 {
 	return 0
 }
 
+func (x *AdminRequest) GetBlockSites() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_BlockSites); ok {
+			return x.BlockSites
+		}
+	}
+	return 0
+}
+
 func (x *AdminRequest) GetReportTraffic() *TrafficReport {
 	if x != nil {
 		if x, ok := x.Kind.(*AdminRequest_ReportTraffic); ok {
@@ -299,6 +309,12 @@ type AdminRequest_ConfirmRemoval struct {
 	ConfirmRemoval uint32 `protobuf:"varint,19,opt,name=confirm_removal,json=confirmRemoval,proto3,oneof"`
 }
 
+type AdminRequest_BlockSites struct {
+	// block_sites needs an admin certificate. It is the bit set of the sites with which node is to exchange no shard
+	// message for a while, and replaces the previous one.
+	BlockSites uint32 `protobuf:"fixed32,20,opt,name=block_sites,json=blockSites,proto3,oneof"`
+}
+
 type AdminRequest_ReportTraffic struct {
 	// report_traffic replaces the previous report of its mount at the leader of the site map.
 	ReportTraffic *TrafficReport `protobuf:"bytes,30,opt,name=report_traffic,json=reportTraffic,proto3,oneof"`
@@ -326,6 +342,8 @@ func (*AdminRequest_RecoverShard) isAdminRequest_Kind() {}
 func (*AdminRequest_AcceptDisks) isAdminRequest_Kind() {}
 
 func (*AdminRequest_ConfirmRemoval) isAdminRequest_Kind() {}
+
+func (*AdminRequest_BlockSites) isAdminRequest_Kind() {}
 
 func (*AdminRequest_ReportTraffic) isAdminRequest_Kind() {}
 
@@ -401,7 +419,9 @@ type AdminResponse struct {
 	// is_caller_removed is the only answer to a certificate of a removed site.
 	IsCallerRemoved bool `protobuf:"varint,18,opt,name=is_caller_removed,json=isCallerRemoved,proto3" json:"is_caller_removed,omitempty"`
 	// history is that of the site which has removed the caller. It was committed after the request.
-	History        *SiteHistory    `protobuf:"bytes,19,opt,name=history,proto3" json:"history,omitempty"`
+	History *SiteHistory `protobuf:"bytes,19,opt,name=history,proto3" json:"history,omitempty"`
+	// block_id answers block_sites. It is not 0, and stays the same while the node blocks those sites without a gap.
+	BlockId        uint64          `protobuf:"fixed64,20,opt,name=block_id,json=blockId,proto3" json:"block_id,omitempty"`
 	TrafficByPath  []*TrafficShare `protobuf:"bytes,30,rep,name=traffic_by_path,json=trafficByPath,proto3" json:"traffic_by_path,omitempty"`
 	TrafficByMount []*TrafficShare `protobuf:"bytes,31,rep,name=traffic_by_mount,json=trafficByMount,proto3" json:"traffic_by_mount,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -513,6 +533,13 @@ func (x *AdminResponse) GetHistory() *SiteHistory {
 		return x.History
 	}
 	return nil
+}
+
+func (x *AdminResponse) GetBlockId() uint64 {
+	if x != nil {
+		return x.BlockId
+	}
+	return 0
 }
 
 func (x *AdminResponse) GetTrafficByPath() []*TrafficShare {
@@ -1252,7 +1279,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x06roamfs\x1a\n" +
-	"fsck.proto\x1a\fhealth.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\x85\x05\n" +
+	"fsck.proto\x1a\fhealth.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xa8\x05\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12*\n" +
@@ -1265,13 +1292,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x0ereport_history\x18\x10 \x01(\v2\x12.roamfs.SiteReportH\x00R\rreportHistory\x12<\n" +
 	"\rrecover_shard\x18\x11 \x01(\v2\x15.roamfs.ShardRecoveryH\x00R\frecoverShard\x12#\n" +
 	"\faccept_disks\x18\x12 \x01(\bH\x00R\vacceptDisks\x12)\n" +
-	"\x0fconfirm_removal\x18\x13 \x01(\rH\x00R\x0econfirmRemoval\x12>\n" +
+	"\x0fconfirm_removal\x18\x13 \x01(\rH\x00R\x0econfirmRemoval\x12!\n" +
+	"\vblock_sites\x18\x14 \x01(\aH\x00R\n" +
+	"blockSites\x12>\n" +
 	"\x0ereport_traffic\x18\x1e \x01(\v2\x15.roamfs.TrafficReportH\x00R\rreportTraffic\x12-\n" +
 	"\x11summarize_traffic\x18\x1f \x01(\bH\x00R\x10summarizeTrafficB\x06\n" +
 	"\x04kind\"P\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
-	"\arecover\x18\x02 \x01(\v2\x0f.roamfs.RecoverR\arecover\"\x91\x05\n" +
+	"\arecover\x18\x02 \x01(\v2\x0f.roamfs.RecoverR\arecover\"\xac\x05\n" +
 	"\rAdminResponse\x12,\n" +
 	"\bcapacity\x18\x01 \x01(\v2\x10.roamfs.CapacityR\bcapacity\x12!\n" +
 	"\x03map\x18\x02 \x01(\v2\x0f.roamfs.SiteMapR\x03map\x12(\n" +
@@ -1283,7 +1312,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x11recorded_position\x18\x10 \x01(\v2\x14.roamfs.SitePositionR\x10recordedPosition\x121\n" +
 	"\brecovery\x18\x11 \x01(\v2\x15.roamfs.RecoveryReplyR\brecovery\x12*\n" +
 	"\x11is_caller_removed\x18\x12 \x01(\bR\x0fisCallerRemoved\x12-\n" +
-	"\ahistory\x18\x13 \x01(\v2\x13.roamfs.SiteHistoryR\ahistory\x12<\n" +
+	"\ahistory\x18\x13 \x01(\v2\x13.roamfs.SiteHistoryR\ahistory\x12\x19\n" +
+	"\bblock_id\x18\x14 \x01(\x06R\ablockId\x12<\n" +
 	"\x0ftraffic_by_path\x18\x1e \x03(\v2\x14.roamfs.TrafficShareR\rtrafficByPath\x12>\n" +
 	"\x10traffic_by_mount\x18\x1f \x03(\v2\x14.roamfs.TrafficShareR\x0etrafficByMount\"r\n" +
 	"\rTrafficReport\x12\x14\n" +
@@ -1464,6 +1494,7 @@ func file_admin_proto_init() {
 		(*AdminRequest_RecoverShard)(nil),
 		(*AdminRequest_AcceptDisks)(nil),
 		(*AdminRequest_ConfirmRemoval)(nil),
+		(*AdminRequest_BlockSites)(nil),
 		(*AdminRequest_ReportTraffic)(nil),
 		(*AdminRequest_SummarizeTraffic)(nil),
 	}

@@ -123,6 +123,15 @@ func (m *AdminRequest_ConfirmRemoval) CloneVT() isAdminRequest_Kind {
 	return r
 }
 
+func (m *AdminRequest_BlockSites) CloneVT() isAdminRequest_Kind {
+	if m == nil {
+		return (*AdminRequest_BlockSites)(nil)
+	}
+	r := new(AdminRequest_BlockSites)
+	r.BlockSites = m.BlockSites
+	return r
+}
+
 func (m *AdminRequest_ReportTraffic) CloneVT() isAdminRequest_Kind {
 	if m == nil {
 		return (*AdminRequest_ReportTraffic)(nil)
@@ -173,6 +182,7 @@ func (m *AdminResponse) CloneVT() *AdminResponse {
 	r.Recovery = m.Recovery.CloneVT()
 	r.IsCallerRemoved = m.IsCallerRemoved
 	r.History = m.History.CloneVT()
+	r.BlockId = m.BlockId
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -687,6 +697,21 @@ func (m *AdminRequest_ConfirmRemoval) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	dAtA[i] = 0x98
 	return len(dAtA) - i, nil
 }
+func (m *AdminRequest_BlockSites) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AdminRequest_BlockSites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 4
+	binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.BlockSites))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xa5
+	return len(dAtA) - i, nil
+}
 func (m *AdminRequest_ReportTraffic) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -838,6 +863,14 @@ func (m *AdminResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
+	}
+	if m.BlockId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BlockId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.History != nil {
 		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
@@ -1812,6 +1845,15 @@ func (m *AdminRequest_ConfirmRemoval) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmRemoval))
 	return n
 }
+func (m *AdminRequest_BlockSites) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 6
+	return n
+}
 func (m *AdminRequest_ReportTraffic) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1903,6 +1945,9 @@ func (m *AdminResponse) SizeVT() (n int) {
 	if m.History != nil {
 		l = m.History.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BlockId != 0 {
+		n += 10
 	}
 	if len(m.TrafficByPath) > 0 {
 		for _, e := range m.TrafficByPath {
@@ -2558,6 +2603,17 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &AdminRequest_ConfirmRemoval{ConfirmRemoval: v}
+		case 20:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockSites", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Kind = &AdminRequest_BlockSites{BlockSites: v}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportTraffic", wireType)
@@ -3137,6 +3193,16 @@ func (m *AdminResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockId", wireType)
+			}
+			m.BlockId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BlockId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TrafficByPath", wireType)
@@ -5591,6 +5657,17 @@ func (m *AdminRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Kind = &AdminRequest_ConfirmRemoval{ConfirmRemoval: v}
+		case 20:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockSites", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Kind = &AdminRequest_BlockSites{BlockSites: v}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportTraffic", wireType)
@@ -6170,6 +6247,16 @@ func (m *AdminResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockId", wireType)
+			}
+			m.BlockId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BlockId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TrafficByPath", wireType)

@@ -299,7 +299,9 @@ type FsckRecord struct {
 	// depends_on_removed_site is true if Operation.detach_sites would change the fragment. It is set only in a scan.
 	DependsOnRemovedSite bool `protobuf:"varint,74,opt,name=depends_on_removed_site,json=dependsOnRemovedSite,proto3" json:"depends_on_removed_site,omitempty"`
 	// revoked_pin is Pin.revoked_inode. It is set only in answer to a key.
-	RevokedPin    *Inode `protobuf:"bytes,75,opt,name=revoked_pin,json=revokedPin,proto3" json:"revoked_pin,omitempty"`
+	RevokedPin *Inode `protobuf:"bytes,75,opt,name=revoked_pin,json=revokedPin,proto3" json:"revoked_pin,omitempty"`
+	// intent_sites is the bit set of the sites that coordinate the fragment's intents. It is set only in a scan.
+	IntentSites   uint32 `protobuf:"fixed32,76,opt,name=intent_sites,json=intentSites,proto3" json:"intent_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +453,13 @@ func (x *FsckRecord) GetRevokedPin() *Inode {
 		return x.RevokedPin
 	}
 	return nil
+}
+
+func (x *FsckRecord) GetIntentSites() uint32 {
+	if x != nil {
+		return x.IntentSites
+	}
+	return 0
 }
 
 // FsckTransfer is a copy of a fragment in an outbox.
@@ -714,7 +723,7 @@ const file_fsck_proto_rawDesc = "" +
 	"references\x12%\n" +
 	"\x05moves\x18\v \x03(\v2\x0f.roamfs.PointerR\x05moves\x12#\n" +
 	"\rmove_sequence\x18\f \x01(\x04R\fmoveSequence\x12\x12\n" +
-	"\x04data\x18\r \x01(\fR\x04data\"\xda\x04\n" +
+	"\x04data\x18\r \x01(\fR\x04data\"\xfd\x04\n" +
 	"\n" +
 	"FsckRecord\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
@@ -737,7 +746,8 @@ const file_fsck_proto_rawDesc = "" +
 	"is_retired\x18I \x01(\bR\tisRetired\x125\n" +
 	"\x17depends_on_removed_site\x18J \x01(\bR\x14dependsOnRemovedSite\x12.\n" +
 	"\vrevoked_pin\x18K \x01(\v2\r.roamfs.InodeR\n" +
-	"revokedPin\"U\n" +
+	"revokedPin\x12!\n" +
+	"\fintent_sites\x18L \x01(\aR\vintentSites\"U\n" +
 	"\fFsckTransfer\x12)\n" +
 	"\x10destination_site\x18\x01 \x01(\rR\x0fdestinationSite\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"R\n" +

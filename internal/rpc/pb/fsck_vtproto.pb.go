@@ -142,6 +142,7 @@ func (m *FsckRecord) CloneVT() *FsckRecord {
 	r.IsRetired = m.IsRetired
 	r.DependsOnRemovedSite = m.DependsOnRemovedSite
 	r.RevokedPin = m.RevokedPin.CloneVT()
+	r.IntentSites = m.IntentSites
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*ParentLink, len(rhs))
 		for k, v := range rhs {
@@ -538,6 +539,14 @@ func (m *FsckRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IntentSites != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.IntentSites))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe5
 	}
 	if m.RevokedPin != nil {
 		size, err := m.RevokedPin.MarshalToSizedBufferVT(dAtA[:i])
@@ -1073,6 +1082,9 @@ func (m *FsckRecord) SizeVT() (n int) {
 	if m.RevokedPin != nil {
 		l = m.RevokedPin.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IntentSites != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2261,6 +2273,16 @@ func (m *FsckRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 76:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentSites", wireType)
+			}
+			m.IntentSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IntentSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3792,6 +3814,16 @@ func (m *FsckRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 76:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentSites", wireType)
+			}
+			m.IntentSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IntentSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -773,9 +773,11 @@ type RecoveryReply struct {
 	InDoubtIntents []*InDoubtIntent `protobuf:"bytes,6,rep,name=in_doubt_intents,json=inDoubtIntents,proto3" json:"in_doubt_intents,omitempty"`
 	StrandedInodes []*Inode         `protobuf:"bytes,7,rep,name=stranded_inodes,json=strandedInodes,proto3" json:"stranded_inodes,omitempty"`
 	// decisions has the shard's copies of those that find_decisions asks for.
-	Decisions     []*Decision `protobuf:"bytes,8,rep,name=decisions,proto3" json:"decisions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Decisions []*Decision `protobuf:"bytes,8,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	// pinned_directories answers fence: the unsealed directories that the shard has a valid or revoked pin on.
+	PinnedDirectories []uint64 `protobuf:"fixed64,9,rep,packed,name=pinned_directories,json=pinnedDirectories,proto3" json:"pinned_directories,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
@@ -864,6 +866,13 @@ func (x *RecoveryReply) GetDecisions() []*Decision {
 	return nil
 }
 
+func (x *RecoveryReply) GetPinnedDirectories() []uint64 {
+	if x != nil {
+		return x.PinnedDirectories
+	}
+	return nil
+}
+
 var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
@@ -912,7 +921,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
 	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\x12'\n" +
 	"\acurrent\x18\x03 \x01(\v2\r.roamfs.EntryR\acurrent\x12&\n" +
-	"\x04link\x18\x04 \x01(\v2\x12.roamfs.ParentLinkR\x04link\"\xe8\x02\n" +
+	"\x04link\x18\x04 \x01(\v2\x12.roamfs.ParentLinkR\x04link\"\x97\x03\n" +
 	"\rRecoveryReply\x12+\n" +
 	"\bstranded\x18\x01 \x03(\v2\x0f.roamfs.PointerR\bstranded\x12\x1c\n" +
 	"\tfragments\x18\x02 \x03(\x06R\tfragments\x12\x1d\n" +
@@ -923,7 +932,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\rsealed_copies\x18\x05 \x03(\x06R\fsealedCopies\x12?\n" +
 	"\x10in_doubt_intents\x18\x06 \x03(\v2\x15.roamfs.InDoubtIntentR\x0einDoubtIntents\x126\n" +
 	"\x0fstranded_inodes\x18\a \x03(\v2\r.roamfs.InodeR\x0estrandedInodes\x12.\n" +
-	"\tdecisions\x18\b \x03(\v2\x10.roamfs.DecisionR\tdecisionsB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	"\tdecisions\x18\b \x03(\v2\x10.roamfs.DecisionR\tdecisions\x12-\n" +
+	"\x12pinned_directories\x18\t \x03(\x06R\x11pinnedDirectoriesB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_recovery_proto_rawDescOnce sync.Once

@@ -96,6 +96,8 @@ type audit struct {
 	sleep        func(context.Context, time.Duration) error
 	// damage is nil unless the audit is for a repair. It then checks no replicas.
 	damage *damageList
+	// losses is nil unless the audit is for ListLosses, which sets damage too.
+	losses *lossSet
 
 	mutex  sync.Mutex
 	report Report

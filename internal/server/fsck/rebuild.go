@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -36,6 +37,9 @@ func (repair *namespaceRepair) rebuildDirectories(ctx context.Context, damage *d
 	if err != nil || len(plan) == 0 {
 		return false, err
 	}
+	if err := repair.reportLostSubdirectories(ctx, plan); err != nil {
+		return true, err
+	}
 	// The root is first, because lost+found is in it.
 	if root := plan[fragment.RootID]; root != nil {
 		delete(plan, fragment.RootID)
@@ -53,6 +57,32 @@ func (repair *namespaceRepair) rebuildDirectories(ctx context.Context, damage *d
 		}
 	}
 	return true, repair.applyRebuild(ctx, plan)
+}
+
+// reportLostSubdirectories lists the lost directories in those of plan whose names a path pin has kept. No entry has
+// survived that would name them, and nothing below them that would have them rebuilt.
+func (repair *namespaceRepair) reportLostSubdirectories(ctx context.Context, plan rebuildPlan) error {
+	current, err := repair.readFragments(ctx, repair.pinnedDirectories)
+	if err != nil {
+		return err
+	}
+	links := map[uint64]*pb.ParentLink{}
+	for id, directory := range plan {
+		links[id] = getFirstLink(directory.Inode.Links)
+	}
+	var lost []lookupKey
+	for key, sites := range current.fragments {
+		link := sites.getLink()
+		parent := plan[link.GetDirectory()]
+		if parent == nil || plan[key.fragment] != nil || !current.isLost(key) {
+			continue
+		}
+		// A revoked pin may have a name that a survivor has taken since.
+		if !slices.ContainsFunc(parent.Entries, func(entry *pb.Entry) bool { return bytes.Equal(entry.Name, link.Name) }) {
+			lost = append(lost, lookupKey{link.Directory, string(link.Name)})
+		}
+	}
+	return repair.reportPaths(ctx, labelLost, lost, links)
 }
 
 // planRebuild climbs one level per round of reads. A directory takes its permissions and its link from a path

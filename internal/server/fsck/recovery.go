@@ -29,9 +29,13 @@ type Recovery struct {
 
 	client       *admin.Client
 	removedSites uint32
+	// skippedSites is the bit set of the member sites that are not read.
+	skippedSites uint32
 	// sealedCopies has the lost sealed roots that a remaining site has a copy of.
 	sealedCopies []uint64
-	isReported   map[reportLine]bool
+	// pinnedDirectories has the unsealed directories whose names a remaining site knows from a path pin.
+	pinnedDirectories []uint64
+	isReported        map[reportLine]bool
 	// absentNodes is set by Repair.
 	absentNodes *absentNodeSet
 }
@@ -58,7 +62,7 @@ func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials, ou
 	sites := client.GetStatus(ctx).Sites
 	for _, site := range sites {
 		if !site.IsReachable {
-			return nil, fmt.Errorf("a repair needs site %q; if that is lost for good, run \"roamfs site remove %[1]s\" first: %s", site.Name, site.Error)
+			return nil, fmt.Errorf("a repair needs site %q; if that is lost for good, run \"roamfs site remove %[1]s --accept-loss\" first: %s", site.Name, site.Error)
 		}
 		if site.Suspension != "" {
 			return nil, fmt.Errorf("a repair needs site %q, which is suspended: %s", site.Name, site.Suspension)
@@ -90,6 +94,7 @@ func (recovery *Recovery) DetachSites(ctx context.Context) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		recovery.sealedCopies = append(recovery.sealedCopies, reply.GetSealedCopies()...)
+		recovery.pinnedDirectories = append(recovery.pinnedDirectories, reply.GetPinnedDirectories()...)
 		if len(reply.GetStranded()) > 0 {
 			stranded[target] = reply.Stranded
 		}
@@ -211,9 +216,12 @@ func (recovery *Recovery) callShard(ctx context.Context, target siteShard, reque
 func (recovery *Recovery) newAudit() *audit {
 	var sites []admin.SiteStatus
 	for _, number := range recovery.client.GetConfig().GetSiteNumbers() {
-		sites = append(sites, admin.SiteStatus{Number: number, IsReachable: true})
+		if recovery.skippedSites&(1<<number) == 0 {
+			sites = append(sites, admin.SiteStatus{Number: number, IsReachable: true})
+		}
 	}
 	created := newAudit(recovery.client, sites)
+	created.removedSites = recovery.removedSites
 	created.sleep, created.damage = recovery.Sleep, &damageList{dependentShards: map[siteShard]bool{}, unverified: newUnverifiedSet()}
 	return created
 }

@@ -79,6 +79,13 @@ func scanRecords(view state.View, read *pb.FsckRead, transfers map[uint64][]*pb.
 		}
 		return !hasMore
 	})
+	for _, id := range view.ListIntentFragments(read.GetAfterFragment(), math.MaxInt) {
+		if record := records[id]; record != nil {
+			for _, intent := range view.GetIntents(id) {
+				record.IntentSites |= 1 << intent.Prepare.GetTransaction().GetSite()
+			}
+		}
+	}
 	for id, copies := range transfers {
 		if id > read.GetAfterFragment() && id <= last {
 			records[id] = cmp.Or(records[id], &pb.FsckRecord{Fragment: id})

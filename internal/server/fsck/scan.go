@@ -144,6 +144,7 @@ func (audit *audit) checkFragment(id uint64, sites observation, extents []extent
 		audit.damage.addIncompleteFile(record)
 	}
 	if audit.damage != nil {
+		audit.losses.addIfDependent(owners[0])
 		audit.damage.addIfRetired(owners[0])
 		audit.damage.addIfDependent(owners[0])
 		return extents

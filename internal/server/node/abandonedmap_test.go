@@ -53,7 +53,7 @@ func restoreRemovedSite(t *testing.T, restoredNodes ...uint32) *testcluster.Clus
 	stopNodes(t, c, copyToBackup, 1, 2, 3, 4, 5, 6)
 	startNodes(c, 1, 2, 3)
 	waitUntilServing(t, c, 1)
-	requireNoError(t, c.Admin.RemoveSites(t.Context(), 1<<2))
+	requireNoError(t, c.Admin.RemoveSites(t.Context(), 1<<2, nil))
 	for number := uint32(1); number <= 3; number++ {
 		c.WaitUntil("the node has stored the removal", func() bool {
 			response, err := c.Admin.Call(t.Context(), &pb.AdminRequest{Site: 1, Node: number, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_SITE_MAP}})

@@ -26,7 +26,8 @@ func (node *Node) handleAdminCall(ctx context.Context, caller pki.Identity, payl
 	if err := schema.Decode(request, payload); err != nil {
 		return transport.Payload{}, fmt.Errorf("decode admin request: %w", err)
 	}
-	if caller.Role == pki.RoleMount && request.GetChangeMembership() != nil {
+	_, isBlock := request.Kind.(*pb.AdminRequest_BlockSites)
+	if caller.Role == pki.RoleMount && (isBlock || request.GetChangeMembership() != nil) {
 		return transport.Payload{}, errors.New("a membership change needs an admin certificate")
 	}
 	if _, isAcceptance := request.Kind.(*pb.AdminRequest_AcceptDisks); isAcceptance && caller.Role == pki.RoleMount {
@@ -123,6 +124,8 @@ func (node *Node) serveAdminRequest(ctx context.Context, request *pb.AdminReques
 	case *pb.AdminRequest_AcceptDisks:
 		node.admission.acceptDisk()
 		return &pb.AdminResponse{}, nil
+	case *pb.AdminRequest_BlockSites:
+		return &pb.AdminResponse{BlockId: node.siteBlock.setSites(kind.BlockSites)}, nil
 	case *pb.AdminRequest_DigestShard:
 		return node.digestShard(kind.DigestShard)
 	default:

@@ -65,7 +65,7 @@ func (admission *siteAdmission) isOutdated() bool { return admission.state.Load(
 
 // mayExchangeMessages reports whether this site's shards may send to and receive from site, which may be this one.
 func (node *Node) mayExchangeMessages(site uint32) bool {
-	return site == node.site || node.admission.isConfirmedBy(site)
+	return site == node.site || node.admission.isConfirmedBy(site) && !node.siteBlock.isBlocked(site)
 }
 
 func (admission *siteAdmission) isConfirmedBy(site uint32) bool {

@@ -107,6 +107,7 @@ type Node struct {
 	router    *router
 	announcer *announcer
 	admission *siteAdmission
+	siteBlock siteBlock
 	auditor   *auditor
 	learners  *learners
 	metrics   *counters

@@ -17,7 +17,7 @@ func TestRecoveryStepFailsAtAShardWithoutAMajority(t *testing.T) {
 	for _, node := range lost {
 		c.StopNode(node.Number)
 	}
-	c.WaitUntil("site 2 is removed", func() bool { return c.Admin.RemoveSites(t.Context(), 1<<2) == nil })
+	c.WaitUntil("site 2 is removed", func() bool { return c.Admin.RemoveSites(t.Context(), 1<<2, nil) == nil })
 	step := &pb.ShardRecovery{Recover: &pb.Recover{RemovedSites: 1 << 2, Step: &pb.Recover_Fence{Fence: true}}}
 	request := &pb.AdminRequest{Site: 1, Node: remaining[0].Number, Kind: &pb.AdminRequest_RecoverShard{RecoverShard: step}}
 	if _, err := c.Admin.Call(t.Context(), request); err != nil {

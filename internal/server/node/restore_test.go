@@ -313,7 +313,7 @@ func TestRemovedSiteWithRevokedCertificatesStopsServing(t *testing.T) {
 	}})
 	revokedSerials = []string{c.GetNodeSerial(1)}
 	c.StopNode(1)
-	requireNoError(t, c.Admin.RemoveSites(t.Context(), 1<<1))
+	requireNoError(t, c.Admin.RemoveSites(t.Context(), 1<<1, nil))
 	c.WaitUntil("site 2 has stored the removal", func() bool { return c.Admin.GetSiteStatus(t.Context(), 2).Map.GetRemovedSites() != 0 })
 	c.StopNode(2)
 	c.StartNode(2)
@@ -370,7 +370,7 @@ func TestRebootedNodeThatMissedASiteRemovalCompletesTheMajority(t *testing.T) {
 	for number := uint32(3); number <= 6; number++ {
 		c.StopNode(number)
 	}
-	requireNoError(t, errors.Join(rebootMachine(c.GetDataDirectory(3)), c.Admin.RemoveSites(t.Context(), 1<<2)))
+	requireNoError(t, errors.Join(rebootMachine(c.GetDataDirectory(3)), c.Admin.RemoveSites(t.Context(), 1<<2, nil)))
 	c.WaitUntil("node 1 has adopted the removal", func() bool {
 		response, err := c.Admin.Call(t.Context(), &pb.AdminRequest{Site: 1, Node: 1, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_SITE_MAP}})
 		return err == nil && response.Map.RemovedSites != 0

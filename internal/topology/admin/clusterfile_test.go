@@ -82,7 +82,7 @@ func TestRemovalThatOnlyTheClusterFileHasIsNotSent(t *testing.T) {
 	file := buildClusterFile()
 	file.RemoveSites(1 << 2)
 	committed := sitemap.BuildInitial(file, 1)
-	if err := newTokyoClient(file, committed).RemoveSites(t.Context(), 1<<3); err != nil || committed.RemovedSites != 1<<3 {
+	if err := newTokyoClient(file, committed).RemoveSites(t.Context(), 1<<3, nil); err != nil || committed.RemovedSites != 1<<3 {
 		t.Errorf("the removed sites are %#x with error %v, expected only site 3", committed.RemovedSites, err)
 	}
 }

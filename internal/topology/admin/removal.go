@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,10 +14,17 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+// ErrSiteReachable is the cause of a refused removal of a site that still runs.
+var ErrSiteReachable = errors.New("stop its nodes first")
+
 // RemoveSites records at all other sites that those in the bit set siteMask are lost. It changes nothing while one
 // of them is reachable or another site is not. Once any site has recorded a removal, it completes that in any case.
-func (client *Client) RemoveSites(ctx context.Context, siteMask uint32) error {
-	sites, err := client.checkRemoval(ctx, siteMask)
+// block is nil, or must still hold.
+func (client *Client) RemoveSites(ctx context.Context, siteMask uint32, block *SiteBlock) error {
+	sites, err := client.CheckRemoval(ctx, siteMask)
+	if err == nil && block != nil {
+		err = block.Check(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -25,8 +33,9 @@ func (client *Client) RemoveSites(ctx context.Context, siteMask uint32) error {
 	return client.changeOtherSites(ctx, 0, &pb.MembershipChange{RemovedSites: siteMask | getReportedRemovals(sites)})
 }
 
-// checkRemoval gives the gateways fragment.RefusalTimeout to notice a site that has just failed. It returns the last statuses.
-func (client *Client) checkRemoval(ctx context.Context, siteMask uint32) ([]SiteStatus, error) {
+// CheckRemoval fails if RemoveSites would. It gives the gateways fragment.RefusalTimeout to notice a site that has just
+// failed, and returns the last statuses, also with an error.
+func (client *Client) CheckRemoval(ctx context.Context, siteMask uint32) ([]SiteStatus, error) {
 	isListed := func(site uint32) bool { return siteMask&(1<<site) != 0 }
 	if !slices.ContainsFunc(client.GetConfig().GetSiteNumbers(), func(site uint32) bool { return !isListed(site) }) {
 		return nil, fmt.Errorf("cluster %q would have no site left", client.GetConfig().Name)
@@ -35,11 +44,11 @@ func (client *Client) checkRemoval(ctx context.Context, siteMask uint32) ([]Site
 		sites := client.GetStatus(ctx).Sites
 		for _, site := range sites {
 			if isListed(site.Number) && site.IsReachable {
-				return nil, fmt.Errorf("site %q is still reachable, and its removal would lose all that it owns: "+
-					"move its files away, copy its sealed trees with \"seal --copy-at\", and stop its nodes first", site.Name)
+				return sites, fmt.Errorf("site %q is still reachable, and its removal would lose all that it owns: "+
+					"move its files away, copy its sealed trees with \"seal --copy-at\", and %w", site.Name, ErrSiteReachable)
 			}
 			if !isListed(site.Number) && !site.IsReachable {
-				return nil, fmt.Errorf("site %q must take part and does not answer: repair it, or name it too if it is lost: %s", site.Name, site.Error)
+				return sites, fmt.Errorf("site %q must take part and does not answer: repair it, or name it too if it is lost: %s", site.Name, site.Error)
 			}
 		}
 		err := cmp.Or(findUnavailableSite(sites, siteMask), findLiveLink(sites, siteMask))
@@ -68,7 +77,7 @@ func findLiveLink(sites []SiteStatus, siteMask uint32) error {
 	for _, lost := range sites {
 		for _, site := range sites {
 			if siteMask&(1<<lost.Number) != 0 && slices.ContainsFunc(site.links, func(link LinkStatus) bool { return link.To == lost.Name && link.IsUp }) {
-				return fmt.Errorf("site %q is still reachable from %q, and its removal would lose all that it owns: stop its nodes first", lost.Name, site.Name)
+				return fmt.Errorf("site %q is still reachable from %q, and its removal would lose all that it owns: %w", lost.Name, site.Name, ErrSiteReachable)
 			}
 		}
 	}

@@ -18,7 +18,7 @@ def run_cut_after_recovery(simulation):
     run_roamfs("seal", f"{london}/library", "--copy-at", "tokyo", "--wait")
     if not IS_CONTROL:
         simulation.run_command("site", "destroy", "london")
-        run_roamfs("site", "remove", "london", "--cluster", f"{private_directory}/admin.toml", "--cert", f"{private_directory}/admin.pem")
+        run_roamfs("site", "remove", "london", "--accept-loss", "--cluster", f"{private_directory}/admin.toml", "--cert", f"{private_directory}/admin.pem")
         repair = json.loads(run_roamfs("fsck", tokyo, "--repair", "--json"))["repair"]
         if repair["restored"] != ["/library"] or repair["incomplete"]:
             raise SetupError(f"unexpected result of the repair: {repair}")

@@ -50,7 +50,7 @@ def check_restore(cluster):
         cluster.start_nodes(*names, *added_names)
         if run_step("site", "accept-disks", "tokyo") | run_step("site", "accept-disks", "seoul"):
             cluster.stop_nodes(*added_names)
-            run_step("site", "remove", "seoul")
+            run_step("site", "remove", "seoul", "--accept-loss")
     report_result("the file after a restart of all nodes", read_file(cluster.start_mount("tokyo", "tokyo") / "file"), b"saved after the restore")
 
 

@@ -37,7 +37,7 @@ def check_membership_commands(cluster):
         run_with_file(files[site], "node", "remove", f"{site}-4")
     report_result("a later node add succeeds with one of the files", any(add_node(site, 5) for site in files), True)
     cluster.stop_nodes(*list_node_names("paris"), signal_number=signal.SIGKILL)
-    report_result("site remove of the lost paris succeeds with one of the files", any(run_with_file(name, "site", "remove", "paris") for name in files.values()), True)
+    report_result("site remove of the lost paris succeeds with one of the files", any(run_with_file(name, "site", "remove", "paris", "--accept-loss") for name in files.values()), True)
 
 
 run_scenario(check_membership_commands, ["tokyo", "london", "paris"], timeout_s=200)

@@ -18,7 +18,7 @@ def run_upgrade(cluster):
     cluster.program = PROGRAM
     cluster.start_nodes(*node_names)
     poll_until(lambda: "tokyo" in cluster.describe_site("vancouver"), 20)
-    cluster.run_admin_command("site", "remove", "tokyo")
+    cluster.run_admin_command("site", "remove", "tokyo", "--accept-loss")
     cluster.run_admin_command("site", "accept-disks", "vancouver")
     cluster.run_admin_command("site", "add", f"tokyo={cluster.allocate_addresses(3)}")
     for name in list_node_names("tokyo"):

@@ -29,7 +29,7 @@ def check_pauses(cluster):
     if IS_CONTROL:
         time.sleep(5)
     else:
-        cluster.run_admin_command("site", "remove", "london")
+        cluster.run_admin_command("site", "remove", "london", "--accept-loss")
     for name in list_node_names("tokyo"):
         if any(read_file(path) != b"saved" for path in paths):
             raise SetupError("tokyo cannot read its own files")

@@ -31,13 +31,13 @@ def check_removal(cluster):
     write_file(mount / "shot/file", b"saved")
     cluster.stop_mount("seoul")
     cluster.stop_nodes(*list_node_names("seoul"), signal_number=signal.SIGKILL)
-    run_with_file("copy.toml", "site", "remove", "paris")
+    run_with_file("copy.toml", "site", "remove", "paris", "--accept-loss")
     cluster.start_nodes(*list_node_names("seoul"))
     time.sleep(10)
     report_result("the state of seoul", cluster.describe_site("seoul"), "serves")
     report_result("the file that seoul has saved", read_file(cluster.start_mount("tokyo", "tokyo") / "shot/file"), b"saved")
     cluster.stop_nodes(*list_node_names("seoul"))
-    result = cluster.run_command("site", "remove", "paris,seoul", "--cluster", "copy.toml", "--cert", "admin.pem", check=False)
+    result = cluster.run_command("site", "remove", "paris,seoul", "--accept-loss", "--cluster", "copy.toml", "--cert", "admin.pem", check=False)
     report_result("exit status of the removal with both names", result.returncode, 0)
 
 

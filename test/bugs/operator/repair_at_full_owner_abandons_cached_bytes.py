@@ -28,11 +28,11 @@ def run_recovery(cluster):
     cluster.stop_mount("paris")
 
     cluster.stop_nodes(*list_node_names("paris"))
-    removal = cluster.run_admin_command("site", "remove", "paris", check=False)
+    removal = cluster.run_admin_command("site", "remove", "paris", "--accept-loss", check=False)
     report_result("site remove fails for lack of space", removal.returncode != 0 and "lacks space" in removal.stderr, not IS_CONTROL)
     for path in filler_paths:
         path.unlink()
-    wait_until(lambda: cluster.run_admin_command("site", "remove", "paris", check=False).returncode == 0, "site remove succeeds", 120, 3)
+    wait_until(lambda: cluster.run_admin_command("site", "remove", "paris", "--accept-loss", check=False).returncode == 0, "site remove succeeds", 120, 3)
     report_result("incomplete files", json.loads(cluster.run_command("fsck", tokyo, "--repair", "--json").stdout)["repair"]["incomplete"], [])
 
     cluster.stop_mount("tokyo")

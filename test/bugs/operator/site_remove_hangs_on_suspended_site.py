@@ -20,7 +20,7 @@ def run_removal(cluster):
     cluster.start_nodes(*list_node_names("tokyo"))
     wait_until(lambda: ("serves" if IS_CONTROL else "outdated") in cluster.describe_site("tokyo"), "tokyo has checked its disks")
     try:
-        result = cluster.run_admin_command("site", "remove", "paris", check=False, timeout_s=COMMAND_TIMEOUT_S)
+        result = cluster.run_admin_command("site", "remove", "paris", "--accept-loss", check=False, timeout_s=COMMAND_TIMEOUT_S)
         outcome = f"exit status {result.returncode}"
     except subprocess.TimeoutExpired as error:
         outcome = f"still running after {COMMAND_TIMEOUT_S} s, with the output {error.stderr or b''!r}"

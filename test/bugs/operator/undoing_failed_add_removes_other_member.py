@@ -26,7 +26,7 @@ def check_site_removal(cluster, copy_cluster_file):
 
     run_with_copy(cluster, "site", "add", f"paris={cluster.allocate_addresses(3)}")
     cluster.stop_nodes(*names, signal_number=signal.SIGKILL)
-    run_with_copy(cluster, "site", "remove", "paris")
+    run_with_copy(cluster, "site", "remove", "paris", "--accept-loss")
     cluster.start_nodes(*names)
     time.sleep(10)
 

@@ -19,7 +19,7 @@ FILE_BYTES = 40 << 20
 
 def remove_london(simulation):
     deadline = time.monotonic() + 30
-    while (result := run_roamfs("site", "remove", "london", *simulation.admin_flags)).returncode != 0:
+    while (result := run_roamfs("site", "remove", "london", "--accept-loss", *simulation.admin_flags)).returncode != 0:
         if time.monotonic() > deadline:
             raise SetupError(f"site remove london: {result.stderr}")
         time.sleep(0.5)
