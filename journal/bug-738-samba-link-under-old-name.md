@@ -23,3 +23,11 @@ under the same name in another directory (`clients/samba_cannot_rename_link_to_o
 also in the table that the processes share, and calls no module afterwards. It was undone. A second pending deletion as a marker was rejected on paper, because setting one cancels the clients' change notifications.
 
 **Tests** (Linux 7.3.0-fc-v892): `clients/samba_deletes_link_that_replaced_file`; `clients/samba_confuses_handles_of_one_name`, of which 5 cases in 10 failed before the second fix. The case with a renamed ancestor passed before.
+
+## The open case is fixed by refusing the access
+
+The module now grants no `DELETE` access through a symbolic link, so smbd never records a pending deletion for one. It checks before the open, so that a refused overwrite truncates nothing, and again afterwards, for a link that is newer than
+smbd's lookup and for `MAXIMUM_ALLOWED`. This gives up the fixes of [736](bug-736-samba-symbolic-links.md) and [752](bug-752-samba-second-link-deletion.md), and deletes their 80 lines and two scripts: a loss outweighs a missing function.
+smbd also permits a rename to a handle with `FILE_WRITE_ATTRIBUTES`, so the requirement of the link's inode stays for renames.
+
+**Tests:** `clients/samba_refuses_deletion_of_link`; `clients/samba_killed_deletion_of_link_takes_file`, which now opens with `MAXIMUM_ALLOWED`.

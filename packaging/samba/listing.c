@@ -307,6 +307,5 @@ void roamfs_rewinddir(vfs_handle_struct *handle, DIR *directory)
 int roamfs_closedir(vfs_handle_struct *handle, DIR *directory)
 {
 	reset_directory_state();
-	finish_link_deletion(handle, file_find_fd(handle->conn->sconn, dirfd(directory)));
 	return SMB_VFS_NEXT_CLOSEDIR(handle, directory);
 }

@@ -19,23 +19,13 @@ static void close_descriptor(int descriptor)
 	errno = error;
 }
 
-static void destroy_handle_state(void *extension)
-{
-	struct handle_state *state = extension;
-
-	if (state->link_descriptor >= 0) {
-		close_descriptor(state->link_descriptor);
-	}
-}
-
 struct handle_state *get_handle_state(vfs_handle_struct *handle, files_struct *fsp)
 {
 	struct handle_state *state = VFS_FETCH_FSP_EXTENSION(handle, fsp);
 
 	if (state == NULL) {
-		state = VFS_ADD_FSP_EXTENSION(handle, fsp, struct handle_state, destroy_handle_state);
+		state = VFS_ADD_FSP_EXTENSION(handle, fsp, struct handle_state, NULL);
 		SMB_ASSERT(state != NULL);
-		state->link_descriptor = -1;
 	}
 	return state;
 }
@@ -74,10 +64,8 @@ static bool check_handle_identity(const files_struct *fsp, const SMB_STRUCT_STAT
 static int roamfs_close(vfs_handle_struct *handle, files_struct *fsp)
 {
 	struct handle_state *state = VFS_FETCH_FSP_EXTENSION(handle, fsp);
-	int result;
+	int result = SMB_VFS_NEXT_CLOSE(handle, fsp);
 
-	finish_link_deletion(handle, fsp);
-	result = SMB_VFS_NEXT_CLOSE(handle, fsp);
 	if (state == NULL || state->close_error == 0) {
 		return result;
 	}
@@ -184,7 +172,6 @@ static int roamfs_fstat(vfs_handle_struct *handle, files_struct *fsp, SMB_STRUCT
 		/* During an open, smbd calls this for each symbolic link that it follows. */
 		if (S_ISLNK(attributes->st_ex_mode) && !fsp->fsp_flags.is_fsa && get_handle_state(handle, fsp)->link_inode == 0) {
 			get_handle_state(handle, fsp)->link_inode = attributes->st_ex_ino;
-			get_handle_state(handle, fsp)->link_descriptor = dup(fsp_get_pathref_fd(fsp));
 		}
 		if (fsp->fsp_flags.is_fsa && !fsp->fsp_flags.closing) {
 			update_write_time(fsp, attributes->st_ex_mtime);
@@ -273,22 +260,13 @@ static NTSTATUS roamfs_parent_pathname(vfs_handle_struct *handle, TALLOC_CTX *co
 	return SMB_VFS_NEXT_PARENT_PATHNAME(handle, context, path, parent, name);
 }
 
-static bool has_requested_deletion(const files_struct *fsp)
-{
-	return fsp->fsp_flags.delete_on_close || fsp->fsp_flags.initial_delete_on_close;
-}
-
-/*
- * get_deleted_inode returns the inode that name must have, or 0 for any. The last handle of a file and a path performs the
- * deletions of the others. Those never refer to a symbolic link, because of finish_link_deletion.
- */
-static unsigned long get_deleted_inode(vfs_handle_struct *handle, const struct smb_filename *name)
+/* get_deleted_inode returns the inode that name must have, or 0 for any. No handle can request the deletion of a symbolic link. */
+static unsigned long get_deleted_inode(const struct smb_filename *name)
 {
 	if (name->fsp == NULL || !name->fsp->fsp_flags.is_fsa) {
 		return VALID_STAT(name->st) ? name->st.st_ex_ino : 0;
 	}
-	get_handle_state(handle, name->fsp)->is_deletion_attempted = true;
-	return has_requested_deletion(name->fsp) ? get_opened_inode(handle, name->fsp) : name->fsp->file_id.inode;
+	return name->fsp->file_id.inode;
 }
 
 /*
@@ -328,72 +306,16 @@ static int roamfs_renameat(vfs_handle_struct *handle, files_struct *source_direc
 	return result;
 }
 
-/* is_link_deleted follows a failed call, and keeps errno. It reports whether the close of fsp has missed its link because that has no name left. */
-static bool is_link_deleted(vfs_handle_struct *handle, files_struct *fsp)
-{
-	struct stat attributes;
-	bool is_deleted;
-
-	if (errno != ENOENT || fsp == NULL || !fsp->fsp_flags.closing || !has_requested_deletion(fsp)) {
-		return false;
-	}
-	is_deleted = fstat(get_handle_state(handle, fsp)->link_descriptor, &attributes) == 0 ? attributes.st_nlink == 0 : errno == ENOENT || errno == ESTALE;
-	errno = ENOENT;
-	return is_deleted;
-}
-
-/* roamfs_lstat lets the removal of a deleted link to a directory reach roamfs_unlinkat. */
-static int roamfs_lstat(vfs_handle_struct *handle, struct smb_filename *name)
-{
-	int result = SMB_VFS_NEXT_LSTAT(handle, name);
-
-	return result != 0 && is_link_deleted(handle, name->fsp) ? 0 : result; /* name keeps the attributes of the directory. */
-}
-
 static int roamfs_unlinkat(vfs_handle_struct *handle, files_struct *directory, const struct smb_filename *name, int flags)
 {
-	int requirement = require_child(directory, get_deleted_inode(handle, name)), result;
+	int requirement = require_child(directory, get_deleted_inode(name)), result;
 
 	if (requirement < 0) {
 		return -1;
 	}
 	result = SMB_VFS_NEXT_UNLINKAT(handle, directory, name, flags);
 	end_requirement(requirement);
-	return result != 0 && is_link_deleted(handle, name->fsp) ? 0 : result;
-}
-
-/*
- * finish_link_deletion precedes the close of the descriptor of fsp, which may be NULL. If smbd has left the deletion of its
- * symbolic link to another handle, which may have been opened by another entry of that name, it deletes the link now.
- */
-void finish_link_deletion(vfs_handle_struct *handle, files_struct *fsp)
-{
-	struct handle_state *state = fsp != NULL ? VFS_FETCH_FSP_EXTENSION(handle, fsp) : NULL;
-	const struct auth_session_info *user = handle->conn->session_info;
-	struct smb_filename *parent = NULL, *name;
-	struct share_mode_lock *record;
-	bool is_pending;
-	NTSTATUS status;
-
-	if (state == NULL || state->link_inode == 0 || state->is_deletion_attempted || !fsp->fsp_flags.closing || !has_requested_deletion(fsp) ||
-	    (record = get_existing_share_mode_lock(talloc_tos(), fsp->file_id)) == NULL) {
-		return;
-	}
-	is_pending = is_delete_on_close_set(record, fsp->name_hash);
-	reset_delete_on_close_lck(fsp, record);
-	TALLOC_FREE(record);
-	if (!is_pending) {
-		return;
-	}
-	SMB_ASSERT(push_sec_ctx());
-	set_sec_ctx(user->unix_token->uid, user->unix_token->gid, user->unix_token->ngroups, user->unix_token->groups, user->security_token);
-	if (!NT_STATUS_IS_OK(status = parent_pathref(talloc_tos(), handle->conn->cwd_fsp, fsp->fsp_name, &parent, &name))) {
-		state->close_error = map_errno_from_nt_status(status);
-	} else if (roamfs_unlinkat(handle, parent->fsp, name, 0) != 0) {
-		state->close_error = errno;
-	}
-	TALLOC_FREE(parent);
-	pop_sec_ctx();
+	return result;
 }
 
 /* get_descriptor_path sets path to a name of the file of fsp that no rename changes. If fsp has no descriptor, it sets errno. */
@@ -444,21 +366,47 @@ static int roamfs_fntimes(vfs_handle_struct *handle, files_struct *fsp, struct s
 	return get_descriptor_path(fsp, path) ? utimensat(AT_FDCWD, path, values, 0) : -1;
 }
 
-/* roamfs_create_file reports the file's own write time. smbd keeps the one from its clients' first open or last write. */
+/* is_opened_by_link reports whether the name of fsp, which may be NULL, was that of a symbolic link at its open. */
+static bool is_opened_by_link(vfs_handle_struct *handle, files_struct *fsp)
+{
+	struct handle_state *state = fsp != NULL ? VFS_FETCH_FSP_EXTENSION(handle, fsp) : NULL;
+
+	return state != NULL && state->link_inode != 0;
+}
+
+/*
+ * roamfs_create_file reports the file's own write time. smbd keeps the one from its clients' first open or last write.
+ *
+ * It grants no DELETE access through a symbolic link. smbd records a pending deletion for the target and the path, and calls no module
+ * for that. If the requesting process were killed, another handle would perform it, on the target if that has the path by then.
+ */
 static NTSTATUS roamfs_create_file(vfs_handle_struct *handle, struct smb_request *request, files_struct *directory, struct smb_filename *name,
 				   uint32_t access, uint32_t sharing, uint32_t disposition, uint32_t options, uint32_t attributes, uint32_t oplock,
 				   const struct smb2_lease *lease, uint64_t allocation_size, uint32_t private_flags, struct security_descriptor *security,
 				   struct ea_list *extended_attributes, files_struct **result, int *action, const struct smb2_create_blobs *input_blobs,
 				   struct smb2_create_blobs *output_blobs)
 {
+	bool requests_deletion = (access & (SEC_STD_DELETE | SEC_GENERIC_ALL)) || (options & FILE_DELETE_ON_CLOSE);
 	NTSTATUS status;
 
+	if (requests_deletion && is_opened_by_link(handle, name->fsp)) {
+		return NT_STATUS_ACCESS_DENIED;
+	}
 	/* To change the size through a handle without write access, smbd would reopen that handle, and close its descriptor. */
 	if (name->fsp != NULL && name->fsp->fsp_flags.is_fsa && access == SEC_FILE_WRITE_DATA) {
 		return NT_STATUS_ACCESS_DENIED;
 	}
 	status = SMB_VFS_NEXT_CREATE_FILE(handle, request, directory, name, access, sharing, disposition, options, attributes, oplock, lease,
 					  allocation_size, private_flags, security, extended_attributes, result, action, input_blobs, output_blobs);
+	/* The link can be newer than smbd's lookup of name, and MAXIMUM_ALLOWED includes DELETE. */
+	if (NT_STATUS_IS_OK(status) && is_opened_by_link(handle, *result)) {
+		(*result)->access_mask &= ~SEC_STD_DELETE;
+		(*result)->fsp_flags.initial_delete_on_close = false;
+		if (requests_deletion) {
+			close_file_free(request, result, ERROR_CLOSE);
+			return NT_STATUS_ACCESS_DENIED;
+		}
+	}
 	if (NT_STATUS_IS_OK(status) && (*result)->fake_file_handle == NULL && !NT_STATUS_IS_OK(status = vfs_stat_fsp(*result))) {
 		close_file_free(request, result, ERROR_CLOSE);
 	}
@@ -474,7 +422,6 @@ static struct vfs_fn_pointers roamfs_functions = {
 	.closedir_fn = roamfs_closedir,
 	.openat_fn = roamfs_openat,
 	.stat_fn = roamfs_stat,
-	.lstat_fn = roamfs_lstat,
 	.fstat_fn = roamfs_fstat,
 	.chdir_fn = roamfs_chdir,
 	.readlinkat_fn = roamfs_readlinkat,

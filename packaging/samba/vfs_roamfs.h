@@ -26,10 +26,6 @@ struct handle_state {
 	int close_error;
 	/* link_inode is the inode of the symbolic link by whose name the handle was opened, or 0. */
 	unsigned long link_inode;
-	/* link_descriptor is an O_PATH descriptor of that link, or -1. */
-	int link_descriptor;
-	/* is_deletion_attempted is true once the close has tried to remove the handle's name. */
-	bool is_deletion_attempted;
 	/* locks is a talloc array of the handle's byte-range locks, oldest first. */
 	struct lock_struct *locks;
 };
@@ -38,7 +34,6 @@ struct handle_state {
 /* is_parent_missing is true if the latest name that was not found, and that smbd then searches in another case, is that of a parent. */
 extern bool is_parent_missing;
 struct handle_state *get_handle_state(vfs_handle_struct *handle, files_struct *fsp);
-void finish_link_deletion(vfs_handle_struct *handle, files_struct *fsp);
 bool is_refusal(int error);
 void keep_valid(SMB_STRUCT_STAT *attributes);
 

@@ -3,7 +3,7 @@
 There is no fault and no other site. With --control, the target is not open.
 """
 from clients_common import IS_CONTROL, report_check, run_check
-from smb2_client import ACCESS_DELETE, start_samba_server
+from smb2_client import ACCESS_MAXIMUM, start_samba_server
 from smb2_queries import QuerySession
 
 
@@ -15,7 +15,7 @@ def check_link(simulation):
     session = QuerySession(start_samba_server(simulation, "vancouver"))
     if not IS_CONTROL:
         session.open_file("publish/scene.usd")
-    status = session.rename_file(session.open_file("scene.usd", ACCESS_DELETE), "old.usd", False)
+    status = session.rename_file(session.open_file("scene.usd", ACCESS_MAXIMUM), "old.usd", False)
     report_check(status == "SUCCESS", "status of the rename", status, "SUCCESS")
 
 

@@ -5,7 +5,7 @@ Another site moves the file and leaves a symbolic link, or does the reverse, bet
 import os
 
 from clients_common import report_check, run_check
-from smb2_client import ACCESS_DELETE, ACCESS_READ, FILE_OPEN, start_samba_server
+from smb2_client import ACCESS_MAXIMUM, FILE_OPEN, start_samba_server
 from smb2_queries import QuerySession
 
 
@@ -14,7 +14,7 @@ def check_handles(simulation):
     first, second = QuerySession(port), QuerySession(port)
 
     def open_path(session, path):
-        return session.open_file(str(path.relative_to(root)), ACCESS_READ | ACCESS_DELETE, FILE_OPEN, 0)
+        return session.open_file(str(path.relative_to(root)), ACCESS_MAXIMUM, FILE_OPEN, 0)
 
     def publish_file(path):
         path.symlink_to(path.rename(path.with_suffix(".published")).name)
@@ -25,7 +25,7 @@ def check_handles(simulation):
 
     for kind, create in ("file", lambda path: path.touch()), ("directory", lambda path: path.mkdir()):
         for name, before, between, expected in ("new link", None, publish_file, True), ("old link", publish_file, withdraw_file, True), \
-                ("same link", publish_file, None, False), ("no link", None, None, False):
+                ("same link", publish_file, None, True), ("no link", None, None, False):
             create(path := root / f"{kind} with {name}")
             if before:
                 before(path)
