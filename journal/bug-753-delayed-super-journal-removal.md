@@ -1,4 +1,4 @@
-# Bug 753, in part: a delayed removal of SQLite's super-journal committed half of a transaction
+# Bug 753: a delayed removal of SQLite's super-journal committed half of a transaction
 
 **Found by** a developer (a model), from a limit of the fix of [743](bug-743-journal-of-lost-lock.md). The commit succeeded, and the row that it moved was in neither database.
 
@@ -18,3 +18,13 @@ Either the removal precedes that, and no database is rolled back, or it is rejec
 **Cost.** One mutation per such LOOKUP, which changes the file's `ctime`. A commit pays that only if the mount cannot see that its caller is in `unlink`. Not measured.
 
 **Tests** (Linux 7.3.0-fc-v892): `TestStatUnderExclusiveLockChangesSuperJournal`; `known/delayed_sqlite_commit_splits_rollback`, which failed 3 of 3 runs before and passed 3 of 3 after.
+
+## The case with root squash is fixed
+
+`SetAttributes.is_fence` needs only read access, which a rollback needs anyway. It is a new field, because an empty change has to keep its result: the replicas of a shard can apply one log entry before and after an upgrade.
+With any other field set, it has no effect on the checks.
+
+Each other failure of the fence now counts as a refusal of the `stat`. SQLite takes that for absence, and the check of [430](bug-430-sqlite-super-journal.md) then refuses the removal or truncation of its journal.
+So the rollback fails closed without a second mechanism. A reader under root squash can now raise a file's `ctime`.
+
+**Tests:** `TestFenceNeedsOnlyReadAccess`, `TestSQLiteKeepsJournalIfFenceFails`, and `known/squashed_rollback_does_not_fence_super_journal`, which now passes.

@@ -19,3 +19,10 @@ as with `nolock=1` or the VFS `unix-dotfile`, or of a restore with `cp`. Refusin
 
 **Open regression; no fix was tried.** The tester of the last changes (a model) showed on Linux 7.3.0 that the check takes a second running mount for a former one. A process with one database open through both
 then cannot commit without `fcntl` locks. The fix stays, because the old bug lost commits. `clients/former_mount_check_fails_live_mounts` is the expected failure.
+
+## The regression is fixed
+
+The other mount must now be detached for the caller: absent from its `mountinfo`, or covered by another mount on the same mount point. `clients/former_mount_check_fails_live_mounts` passes.
+
+That test alone had caused a second false error, for super-journals. After `chroot`, `mountinfo` omits the mount that contains the new root, so a job's local journals on a tmpfs counted as those of a detached mount.
+The mount of `/proc/PID/root` now counts as attached. A descriptor from before an `unshare` would still look detached, so the database must also be proved to be ours: its inode number has to be a file of this file system with that name.

@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -34,18 +33,18 @@ func (fs *fileSystem) isForeignJournalCheck(request request) bool {
 	if request.Opcode != fusedev.OpLookup && request.Opcode != fusedev.OpGetattr || !isInPathStat(procfs.Thread(request.Pid)) {
 		return false
 	}
-	thread, isCounterpart := procfs.Thread(request.Pid), isJournalName
-	if name := readFirstBaseName(thread); isJournalName(name) {
-		isCounterpart = superJournalPattern.MatchString
-	} else if !superJournalPattern.MatchString(name) {
+	// The descriptors prove that the caller is SQLite. Only then is its memory read, which waits for its other threads' page faults.
+	thread := procfs.Thread(request.Pid)
+	var hasJournal, hasSuperJournal bool
+	for descriptor, path := range thread.IterateDescriptors {
+		hasJournal = hasJournal || isJournalName(path) && fs.isForeignDescriptor(thread, descriptor)
+		hasSuperJournal = hasSuperJournal || superJournalPattern.MatchString(path) && fs.isForeignDescriptor(thread, descriptor)
+	}
+	if !hasJournal && !hasSuperJournal {
 		return false
 	}
-	for descriptor, path := range thread.IterateDescriptors {
-		if isCounterpart(filepath.Base(path)) && fs.isForeignDescriptor(thread, descriptor) {
-			return true
-		}
-	}
-	return false
+	name := readFirstBaseName(thread)
+	return hasJournal && superJournalPattern.MatchString(name) || hasSuperJournal && isJournalName(name)
 }
 
 // isForeignDescriptor reports whether the descriptor of thread is in another file system.

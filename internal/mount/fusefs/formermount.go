@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -12,12 +13,13 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 // An SQLite connection can outlive its mount, with which its lock has ended. It reaches its journal by path, and so through the next
 // mount, which has no record of that lock (journal/bug-756-journal-after-mount-restart.md).
 
-var errFormerMount = fmt.Errorf("the process has the journal's database open in another mount: %w", syscall.EIO)
+var errFormerMount = fmt.Errorf("the process has the journal's database open in a detached mount: %w", syscall.EIO)
 
 // checkFormerMount takes an OPEN, a CREATE or an UNLINK.
 func (fs *fileSystem) checkFormerMount(request request) error {
@@ -43,30 +45,48 @@ func (fs *fileSystem) checkFormerMount(request request) error {
 	return nil
 }
 
-// hasFormerConnection reports whether thread has the database of journal open for writing in another mount. For a super-journal, any
-// journal in a detached mount counts. It sends no request to that mount, which may be paused.
+// hasFormerConnection reports whether thread has the database of journal open for writing in a detached mount of this file
+// system. For a super-journal, each database with an open journal counts. It sends no request to that mount, which may be paused.
 func (fs *fileSystem) hasFormerConnection(thread procfs.Thread, journal kernelcache.Name) bool {
-	database := getDatabaseName(journal.Name)
+	names := map[uint32]string{}
 	for descriptor, path := range thread.IterateDescriptors {
-		name := filepath.Base(strings.TrimSuffix(path, " (deleted)"))
-		if isSelected := name == database || database == "" && isJournalName(name); !isSelected || !fs.isForeignDescriptor(thread, descriptor) {
+		names[descriptor] = filepath.Base(strings.TrimSuffix(path, " (deleted)"))
+	}
+	databases := map[string]bool{getDatabaseName(journal.Name): true}
+	if superJournalPattern.MatchString(journal.Name) {
+		for _, name := range names {
+			databases[getDatabaseName(name)] = true
+		}
+	}
+	for descriptor, name := range names {
+		if !databases[name] || !fs.isForeignDescriptor(thread, descriptor) {
 			continue
 		}
-		if _, flags, _ := thread.ReadDescriptor(descriptor); flags&syscall.O_ACCMODE != syscall.O_RDWR {
-			continue
-		}
+		_, flags, _ := thread.ReadDescriptor(descriptor) // A closed descriptor has no flags.
 		status, err := thread.StatDescriptor(descriptor)
-		if err != nil {
-			continue
-		}
-		if database == "" {
-			mounts, err := thread.ReadFile("mountinfo")
-			if err == nil && status.Dev_major == 0 && status.Mnt_id != 0 && !strings.Contains("\n"+mounts, fmt.Sprintf("\n%d ", status.Mnt_id)) {
-				return true
-			}
-		} else if entry, err := fs.backend.Lookup(uninterruptible, fs.cache.GetFragmentID(journal.DirectoryNodeID), database); err != nil || entry.Attributes.ID == status.Ino {
+		mayBeRoamfs := err == nil && status.Dev_major == 0 && flags&syscall.O_ACCMODE == syscall.O_RDWR
+		if mayBeRoamfs && thread.IsMountDetached(status.Mnt_id) && fs.isDatabaseOf(journal, status.Ino, name) {
 			return true
 		}
 	}
 	return false
+}
+
+// isDatabaseOf reports whether the inode number and the name of an open file are those of a file in this file system, to which
+// journal can belong. A refusal leaves that open, and counts.
+func (fs *fileSystem) isDatabaseOf(journal kernelcache.Name, inode uint64, name string) bool {
+	if name == getDatabaseName(journal.Name) {
+		entry, err := fs.backend.Lookup(uninterruptible, fs.cache.GetFragmentID(journal.DirectoryNodeID), name)
+		return err != nil || entry.Attributes.ID == inode
+	}
+	if fragment.GetHome(inode) == 0 || fragment.IsDirectory(inode) || fragment.IsSealed(inode) {
+		return false
+	}
+	links, err := fs.backend.GetLinks(uninterruptible, inode)
+	for link := range links {
+		if link.Name == name {
+			return true
+		}
+	}
+	return errors.Is(err, syscall.EHOSTUNREACH)
 }

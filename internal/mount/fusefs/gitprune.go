@@ -5,12 +5,9 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
-	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 )
 
 // Git takes refs, reflogs and work trees that it cannot read for absent, and prunes what only they refer to. The process that prunes
@@ -32,87 +29,35 @@ var (
 
 var errReferencesUnknown = fmt.Errorf("a request was refused since the process has opened this Git repository: %w", syscall.EHOSTUNREACH)
 
-// processID is unique although PIDs are reused. The zero value stands for all processes that /proc does not show.
-type processID struct {
-	pid       uint32
-	startTime uint64
-}
-
-func getProcessID(pid uint32) processID {
-	if startTime, err := procfs.Thread(pid).ReadStartTime(); err == nil {
-		return processID{pid, startTime}
-	}
-	return processID{}
-}
-
-// getCallerID returns the process of thread.
-func getCallerID(thread uint32) processID {
-	process, _ := GetProcess(thread)
-	return getProcessID(process)
-}
-
-func (process processID) hasEnded() bool {
-	return procfs.Thread(process.pid).HasEnded(process.startTime)
-}
-
-// repositoryUsers knows the processes that have opened a Git repository.
-type repositoryUsers struct {
-	mutex sync.Mutex
-	// isRefused tells whether a refusal has followed the open, by process and by the fragment of the repository's directory.
-	isRefused map[processID]map[uint64]bool
-	// liveCount is the length of isRefused after the latest removal of ended processes.
-	liveCount int
-	// hasPartialRefs has the Git processes that were refused in a listing of refs, or as in isTakenForAbsence.
-	hasPartialRefs map[processID]bool
-	// hasRefusals saves reads of /proc until the mount's first refusal.
-	hasRefusals atomic.Bool
-}
-
 // isRepositoryFile reports whether each Git process begins by opening name. A directory without it is no repository.
 func isRepositoryFile(name string) bool { return name == "HEAD" || name == "config" }
 
 // recordRepositoryOpen takes each OPEN.
 func (fs *fileSystem) recordRepositoryOpen(request request) {
 	for _, name := range fs.cache.ListDentries(request.NodeId) {
-		if isRepositoryFile(name.Name) {
-			fs.repositories.addUser(getCallerID(request.Pid), fs.cache.GetFragmentID(name.DirectoryNodeID))
+		if !isRepositoryFile(name.Name) {
+			continue
 		}
+		repository, isNew := fs.cache.GetFragmentID(name.DirectoryNodeID), false
+		fs.repositories.useRecord(request.Pid, func(user *repositoryUser) {
+			_, isKnown := user.isRefused[repository]
+			isNew = !isKnown
+		})
+		if !isNew || name.Name != "HEAD" && fs.lacksHead(repository) {
+			continue
+		}
+		fs.repositories.useRecord(request.Pid, func(user *repositoryUser) {
+			if !user.isRefused[repository] { // Another thread may have opened it and been refused meanwhile.
+				user.isRefused[repository] = false
+			}
+		})
 	}
 }
 
-func (users *repositoryUsers) addUser(process processID, repository uint64) {
-	users.mutex.Lock()
-	defer users.mutex.Unlock()
-	if users.isRefused[process] == nil {
-		if len(users.isRefused) > 2*users.liveCount {
-			maps.DeleteFunc(users.isRefused, func(user processID, _ map[uint64]bool) bool { return user.hasEnded() })
-			users.liveCount = len(users.isRefused)
-		}
-		users.isRefused[process] = map[uint64]bool{}
-	}
-	if !users.isRefused[process][repository] {
-		users.isRefused[process][repository] = false
-	}
-}
-
-// recordRefusal must precede the reply to a request of thread that is refused.
-func (users *repositoryUsers) recordRefusal(thread uint32) {
-	users.hasRefusals.Store(true)
-	process, parent := GetProcess(thread)
-	refused := []processID{getProcessID(process)}
-	if parentID := getProcessID(parent); parentID.pid != 0 {
-		refused = append(refused, parentID)
-	}
-	users.mutex.Lock()
-	defer users.mutex.Unlock()
-	if len(users.isRefused[refused[0]]) == 0 { // It has read no ref yet, so its parent relies on none.
-		return
-	}
-	for _, user := range refused {
-		for repository := range users.isRefused[user] {
-			users.isRefused[user][repository] = true
-		}
-	}
+// lacksHead reports whether directory is proved to be no repository. A work tree can have a file "config" too.
+func (fs *fileSystem) lacksHead(directory uint64) bool {
+	entry, err := fs.backend.LookUpForWalk(uninterruptible, directory, "HEAD")
+	return err == nil && entry.Attributes.ID == 0
 }
 
 // checkRepositoryRemoval takes the UNLINK of name. The removal of a whole repository begins with HEAD, since listings are sorted.
@@ -124,26 +69,28 @@ func (fs *fileSystem) checkRepositoryRemoval(request request, name kernelcache.N
 		return errReferencesUnknown
 	}
 	if isRepositoryFile(name.Name) {
-		fs.repositories.useRefusals(request.Pid, func(isRefused map[uint64]bool) { delete(isRefused, fs.cache.GetFragmentID(name.DirectoryNodeID)) })
+		repository := fs.cache.GetFragmentID(name.DirectoryNodeID)
+		fs.repositories.useRecord(request.Pid, func(user *repositoryUser) { delete(user.isRefused, repository) })
 	}
 	return nil
 }
 
 // isRemovalAfterRefusal covers the objects whose path names no repository.
 func (fs *fileSystem) isRemovalAfterRefusal(request request, name kernelcache.Name) (hasRefusal bool) {
-	if !fs.repositories.hasRefusals.Load() {
+	if !fs.repositories.hasRefusals.Load() || fs.findRepository(name, prunedObject) == 0 {
 		return false
 	}
-	if command := readGitCommand(request.Pid); (command == "prune" || command == "repack") && fs.findRepository(name, prunedObject) != 0 {
-		fs.repositories.useRefusals(request.Pid, func(isRefused map[uint64]bool) {
-			hasRefusal = slices.Contains(slices.Collect(maps.Values(isRefused)), true)
+	command := readGitCommand(request.Pid)
+	if command == "prune" || command == "repack" {
+		fs.repositories.useRefusals(request.Pid, func(user *repositoryUser) {
+			hasRefusal = slices.Contains(slices.Collect(maps.Values(user.isRefused)), true)
 		})
 	}
 	return hasRefusal
 }
 
 // checkRepositoryRename takes the rename to target. One to gc.pid begins a "git gc", which reads everything again. That ends the
-// refusal of a process that stands for many, such as smbd.
+// refusal of smbd, which stands for many programs.
 func (fs *fileSystem) checkRepositoryRename(request request, target kernelcache.Name) error {
 	if target.Name == "gc.pid" {
 		fs.clearRepositoryRefusal(request, target.DirectoryNodeID)
@@ -164,26 +111,19 @@ func (fs *fileSystem) checkRepositoryCreate(request request, name string) error 
 }
 
 func (fs *fileSystem) clearRepositoryRefusal(request request, nodeID uint64) {
-	fs.repositories.useRefusals(request.Pid, func(isRefused map[uint64]bool) {
-		if repository := fs.cache.GetFragmentID(nodeID); isRefused[repository] {
-			isRefused[repository] = false
+	repository := fs.cache.GetFragmentID(nodeID)
+	fs.repositories.useRefusals(request.Pid, func(user *repositoryUser) {
+		if user.isRefused[repository] {
+			user.isRefused[repository] = false
 		}
 	})
-}
-
-// useRefusals calls use with the element of isRefused for the process of thread, which may be nil.
-func (users *repositoryUsers) useRefusals(thread uint32, use func(isRefused map[uint64]bool)) {
-	user := getCallerID(thread)
-	users.mutex.Lock()
-	defer users.mutex.Unlock()
-	use(users.isRefused[user])
 }
 
 // checkPruning fails if the caller has a refusal for repository, which may be 0.
 func (fs *fileSystem) checkPruning(request request, repository uint64) (err error) {
 	if repository != 0 {
-		fs.repositories.useRefusals(request.Pid, func(isRefused map[uint64]bool) {
-			if isRefused[repository] {
+		fs.repositories.useRefusals(request.Pid, func(user *repositoryUser) {
+			if user.isRefused[repository] {
 				err = errReferencesUnknown
 			}
 		})

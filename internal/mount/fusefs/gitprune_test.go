@@ -1,55 +1,69 @@
 package fusefs
 
 import (
-	"errors"
-	"os"
 	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
-
-	"golang.org/x/sys/unix"
 )
 
+// pruningSource runs the steps in its arguments, and prints whether the creation of shallow.lock is refused.
+const pruningSource = `
+import errno, os, subprocess, sys
+git_cat = sys.argv[1]
+steps = {
+    "open": lambda: open("HEAD").close(),
+    "refuse": lambda: os.path.exists("refused"),
+    "refuse-git-child": lambda: subprocess.run([git_cat, "HEAD", "refused"]),
+    "refuse-other-child": lambda: subprocess.run(["cat", "HEAD", "refused"]),
+    "refuse-starting-child": lambda: subprocess.run([git_cat, "refused"]),
+    "refuse-grandchild": lambda: subprocess.run(["sh", "-c", '"$0" HEAD refused; true', git_cat]),
+    "collect": lambda: os.rename("gc.pid.lock", "gc.pid"),
+    "collect-in-child": lambda: subprocess.run(["mv", "gc.pid.lock", "gc.pid"], check=True),
+    "remove-head": lambda: os.unlink("HEAD"),
+}
+for step in sys.argv[2:]:
+    steps[step]()
+os.rename("index.lock", "index")
+open("gc.pid").close()
+try:
+    open("shallow.lock", "w").close()
+    print("success", end="")
+except OSError as error:
+    print(errno.errorcode[error.errno], end="")
+`
+
 func TestGitCannotPruneAfterRefusal(t *testing.T) {
-	var mount *testMount
-	open := func() { mount.expectContent("HEAD", "content") }
-	refuse := func() { _, _ = os.Stat(mount.getPath(refusedName)) }
-	refuseChild := func() { _ = exec.Command("cat", mount.getPath("HEAD"), mount.getPath(refusedName)).Run() }
-	refuseStartingChild := func() { _ = exec.Command("stat", mount.getPath(refusedName)).Run() }
-	refuseGrandchild := func() {
-		checkError(t, exec.Command("sh", "-c", `cat "$0" "$1"; true`, mount.getPath("HEAD"), mount.getPath(refusedName)).Run())
+	const refused, accepted = "EHOSTUNREACH", "success"
+	programs, gitCat := map[string]string{}, copyExecutable(t, "cat", "git-cat-file")
+	for _, name := range []string{"git", "smbd", "python3"} {
+		programs[name] = copyExecutable(t, "/usr/bin/python3", name)
 	}
-	replace := func(name string) error { return unix.Rename(mount.getPath(name+".lock"), mount.getPath(name)) }
-	beginCollection := func() { checkError(t, replace("gc.pid")) }
-	beginOtherCollection := func() { checkError(t, exec.Command("mv", mount.getPath("gc.pid.lock"), mount.getPath("gc.pid")).Run()) }
-	removeHead := func() { checkError(t, unix.Unlink(mount.getPath("HEAD"))) }
-	for name, test := range map[string]struct {
-		steps    []func()
-		expected error
-	}{
-		"own refusal":                   {[]func(){open, refuse, open}, syscall.EHOSTUNREACH},
-		"refusal of a child":            {[]func(){open, refuseChild}, syscall.EHOSTUNREACH},
-		"refusal in a collection":       {[]func(){open, beginCollection, refuse}, syscall.EHOSTUNREACH},
-		"collection of another process": {[]func(){open, refuse, beginOtherCollection}, syscall.EHOSTUNREACH},
-		"refusal of another process":    {[]func(){open, refuseGrandchild}, nil},
-		"refusal before a child's open": {[]func(){open, refuseStartingChild}, nil},
-		"refusal before the open":       {[]func(){refuse, open}, nil},
-		"refusal before a collection":   {[]func(){open, refuse, beginCollection}, nil},
-		"removal of the repository":     {[]func(){open, refuse, removeHead}, nil},
+	for _, test := range []struct{ program, steps, expected, setting string }{
+		{"git", "open refuse open", refused, ""},
+		{"git", "open refuse-git-child", refused, ""},
+		{"git", "open collect refuse", refused, ""},
+		{"git", "open refuse collect-in-child", refused, ""},
+		{"git", "open refuse-other-child", accepted, ""},
+		{"git", "open refuse-grandchild", accepted, ""},
+		{"git", "open refuse-starting-child", accepted, ""},
+		{"git", "refuse open", accepted, ""},
+		{"git", "open refuse remove-head", accepted, ""},
+		{"git", "open refuse", accepted, otherNamespaceSetting},
+		{"smbd", "open refuse", refused, ""},
+		{"smbd", "open refuse collect", accepted, ""},
+		{"smbd", "open refuse-git-child", accepted, ""},
+		{"python3", "open refuse", accepted, ""},
+		{"python3", "open refuse-git-child", accepted, ""},
 	} {
-		mount = startMount(t)
-		for _, file := range []string{"HEAD", "gc.pid.lock", "index.lock"} {
+		mount := startMount(t, strings.Fields(test.setting)...)
+		for _, file := range []string{"HEAD", "gc.pid", "gc.pid.lock", "index.lock"} {
 			mount.addFile(file, "content")
 		}
-		for _, step := range test.steps {
-			step()
-		}
-		checkError(t, replace("index"))
-		mount.writeRemotely("gc.pid", "content")
-		mount.expectContent("gc.pid", "content")
-		if err := os.WriteFile(mount.getPath("shallow.lock"), nil, 0o644); !errors.Is(err, test.expected) {
-			t.Errorf("%s: the creation of shallow.lock returned %v, expected %v", name, err, test.expected)
+		command := exec.Command(programs[test.program], append([]string{"-I", "-c", pruningSource, gitCat}, strings.Fields(test.steps)...)...)
+		command.Args[0], command.Dir = "/usr/bin/git", mount.root // Only the executable proves the program.
+		actual, err := command.Output()
+		if err != nil || strings.TrimPrefix(string(actual), "content") != test.expected { // cat has printed HEAD.
+			t.Errorf("%+v: the creation of shallow.lock returned %q (error %v)", test, actual, err)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -31,7 +30,11 @@ var gitValueOptions = []string{"-C", "-c", "--attr-source", "--config-env", "--g
 // readGitCommand returns the Git command that thread runs, such as "push", or "" for another or an unknown program.
 func readGitCommand(thread uint32) string { return parseGitCommand(readArguments(thread)) }
 
+// readArguments returns one empty argument unless thread runs Git. Its request must not be one of mayHoldProcessLocks.
 func readArguments(thread uint32) []string {
+	if !isGitExecutable(procfs.Thread(thread).ReadExecutableName()) {
+		return []string{""}
+	}
 	arguments, _ := procfs.Thread(thread).ReadFile("cmdline")
 	return strings.Split(arguments, "\x00")
 }
@@ -87,24 +90,35 @@ func isRefsPath(path, workingDirectory string) bool {
 	return refsPathPattern.MatchString(path)
 }
 
-// isBelowOtherRefs reports whether request is in or below a directory with the name refs, but none of a repository that the caller has opened.
-func (fs *fileSystem) isBelowOtherRefs(request request) (isOther bool) {
+// listRefsParents returns the fragments that contain each directory with the name refs which request addresses, looks up or is below.
+func (fs *fileSystem) listRefsParents(request request) (parents []uint64) {
+	if request.Opcode == fusedev.OpLookup {
+		_, name, _ := parseName[fuse.InHeader](request)
+		if name.Name == "refs" {
+			parents = append(parents, request.id)
+		}
+	}
 	nodeID := request.NodeId
 	if names := fs.cache.ListDentries(nodeID); !fragment.IsDirectory(request.id) && len(names) > 0 {
 		nodeID = names[len(names)-1].DirectoryNodeID
 	}
 	for _, ancestor := range fs.cache.ListAncestors(nodeID) {
 		if names := fs.cache.ListDentries(ancestor.NodeID); ancestor.Name == "refs" && len(names) > 0 {
-			parent := fs.cache.GetFragmentID(names[len(names)-1].DirectoryNodeID)
-			fs.repositories.useRefusals(request.Pid, func(isRefused map[uint64]bool) {
-				_, isRepository := isRefused[parent]
-				isOther = !isRepository
-			})
-			if !isOther {
-				break
-			}
+			parents = append(parents, fs.cache.GetFragmentID(names[len(names)-1].DirectoryNodeID))
 		}
 	}
+	return parents
+}
+
+// isInOtherRefs reports whether request concerns a directory with the name refs, but none of a repository that the caller has opened.
+func (fs *fileSystem) isInOtherRefs(request request) (isOther bool) {
+	parents := fs.listRefsParents(request)
+	fs.repositories.useRecord(request.Pid, func(user *repositoryUser) {
+		isOther = len(parents) > 0 && !slices.ContainsFunc(parents, func(parent uint64) bool {
+			_, isRepository := user.isRefused[parent]
+			return isRepository
+		})
+	})
 	return isOther
 }
 
@@ -114,7 +128,7 @@ func (fs *fileSystem) isInRefListing(request request) bool {
 	path := readFirstPath(thread)
 	workingDirectory, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", thread)) // Without it, each name counts.
 	isGitRefsPath := func(path string) bool {
-		return strings.Contains(path, ".git/refs") || isRefsPath(path, workingDirectory) && !fs.isBelowOtherRefs(request)
+		return strings.Contains(path, ".git/refs") || isRefsPath(path, workingDirectory) && !fs.isInOtherRefs(request)
 	}
 	for _, openPath := range thread.IterateDescriptors {
 		if filepath.Base(openPath) == "refs" && omitsRefsEntry(readArguments(request.Pid), filepath.Base(path)) {
@@ -147,24 +161,22 @@ func isTakenForAbsence(command, path string) bool {
 
 // checkGitClean fails the removals of "git clean" after a refusal, because that command may not read packed-refs.
 func (fs *fileSystem) checkGitClean(request request) error {
-	if (request.Opcode == fusedev.OpUnlink || request.Opcode == fusedev.OpRmdir) && fs.repositories.hasRefusals.Load() &&
-		readGitCommand(request.Pid) == "clean" && fs.repositories.isListingRefused(request.Pid) {
+	isRemoval := request.Opcode == fusedev.OpUnlink || request.Opcode == fusedev.OpRmdir
+	if isRemoval && fs.repositories.isListingRefused(request.Pid) && readGitCommand(request.Pid) == "clean" {
 		return errReferencesUnknown
 	}
 	return nil
 }
 
-// recordListingRefusal must precede the reply to a request that is refused.
+// recordListingRefusal must precede the reply to a request that is refused. Git takes no refused page fault, write or close for absence.
 func (fs *fileSystem) recordListingRefusal(request request) {
-	if command := readGitCommand(request.Pid); command == "" || !fs.isInRefListing(request) && !isTakenForAbsence(command, readFirstPath(procfs.Thread(request.Pid))) {
+	if request.mayHoldProcessLocks() {
 		return
 	}
-	users, process := &fs.repositories, getCallerID(request.Pid)
-	users.mutex.Lock()
-	defer users.mutex.Unlock()
-	maps.DeleteFunc(users.hasPartialRefs, func(user processID, _ bool) bool { return user.hasEnded() })
-	if process.pid != 0 {
-		users.hasPartialRefs[process] = true
+	command := readGitCommand(request.Pid)
+	if command != "" && (fs.isInRefListing(request) || isTakenForAbsence(command, readFirstPath(procfs.Thread(request.Pid)))) {
+		fs.repositories.hasRefusals.Store(true)
+		fs.repositories.useRecord(request.Pid, func(user *repositoryUser) { user.hasPartialRefs = true })
 	}
 }
 
@@ -189,12 +201,7 @@ func (fs *fileSystem) lookUpNameOrPackedRefs(lookup request) error {
 	return nil
 }
 
-func (users *repositoryUsers) isListingRefused(thread uint32) bool {
-	if !users.hasRefusals.Load() {
-		return false
-	}
-	process := getCallerID(thread)
-	users.mutex.Lock()
-	defer users.mutex.Unlock()
-	return users.hasPartialRefs[process]
+func (users *repositoryUsers) isListingRefused(thread uint32) (isRefused bool) {
+	users.useRefusals(thread, func(user *repositoryUser) { isRefused = user.hasPartialRefs })
+	return isRefused
 }

@@ -8,10 +8,10 @@ import (
 
 const refusedCommand = "test -e " + refusedName
 
-// runAsProgram returns the output of script, whose process has the name program, and begins as Git does.
-func (mount *testMount) runAsProgram(program, script string) (string, error) {
-	command := exec.Command("bash", "-c", ": <HEAD; "+script)
-	command.Args[0], command.Dir = program, mount.root
+// runAsProgram returns the output of script, which interpreter runs under the executable name program.
+func (mount *testMount) runAsProgram(t *testing.T, program, interpreter, option, script string) (string, error) {
+	command := exec.Command(copyExecutable(t, interpreter, program), option, script)
+	command.Dir = mount.root
 	output, err := command.Output()
 	return string(output), err
 }
@@ -29,7 +29,7 @@ func TestGitCannotOpenPackedRefsAfterRefusedListing(t *testing.T) {
 			{"git-reset", refusedCommand + "/refs/heads/main", "01"},
 			{"rsync", refusedCommand + " <refs", unaffected},
 		} {
-			actual, err := mount.runAsProgram(test.program, "test -e packed-refs; : *; "+test.script+"; test -e packed-refs; printf $?; true <packed-refs; printf $?")
+			actual, err := mount.runAsProgram(t, test.program, "bash", "-c", ": <HEAD; test -e packed-refs; : *; "+test.script+"; test -e packed-refs; printf $?; true <packed-refs; printf $?")
 			if checkError(t, err); actual != test.expected {
 				t.Errorf("stat and open of packed-refs by %s after %q had the statuses %q, expected %q", test.program, test.script, actual, test.expected)
 			}
@@ -45,13 +45,26 @@ func TestGitCleanCannotRemoveAfterRefusal(t *testing.T) {
 		program, script string
 		isRefused       bool
 	}{
-		"after a refusal":    {"git-clean", refusedCommand, true},
-		"without a refusal":  {"git-clean", ":", false},
-		"by another command": {"git-commit", refusedCommand, false},
+		"after a refusal":    {"git-clean", "stat '" + refusedName + "'", true},
+		"without a refusal":  {"git-clean", "", false},
+		"by another command": {"git-commit", "stat '" + refusedName + "'", false},
 	} {
 		mount.addFile(name, "content")
-		if _, err := mount.runAsProgram(test.program, test.script+`; exec -a "$0" rm "`+name+`"`); (err != nil) != test.isRefused {
+		if _, err := mount.runAsProgram(t, test.program, "perl", "-e", test.script+"; unlink '"+name+"' or exit 1"); (err != nil) != test.isRefused {
 			t.Errorf("the removal %s returned %v, expected an error: %t", name, err, test.isRefused)
+		}
+	}
+}
+
+func TestRefusedRefsOfWorkTreeIsNoListing(t *testing.T) {
+	for openedName, expected := range map[string]string{"config": "0", "HEAD": "1"} {
+		mount := startMount(t)
+		mount.addFile(openedName, "content")
+		mount.addFile(packedRefsName, "content")
+		mount.callDaemon("RefuseJournal", "refs")
+		actual, err := mount.runAsProgram(t, "git-push", "bash", "-c", ": <"+openedName+"; true <refs; true <packed-refs; printf $?")
+		if err != nil || actual != expected {
+			t.Errorf("open of packed-refs beside %s had the status %q (error %v), expected %q", openedName, actual, err, expected)
 		}
 	}
 }

@@ -36,7 +36,7 @@ var errJournalUnknown = fmt.Errorf("a path was refused since the process has loc
 type journalChecks struct {
 	// eventCount orders locks and refusals.
 	eventCount atomic.Uint64
-	// refusals has the latest one of each thread. Thread 0 stands for all that are in another PID namespace.
+	// refusals has the latest one of each thread. It omits thread 0, which stands for all that are in another PID namespace.
 	refusals *lru.Cache[uint32, uint64]
 	mutex    sync.RWMutex
 	// locks has the granted shared locks, by file and lock owner.
@@ -84,9 +84,7 @@ func (fs *fileSystem) recordJournalLookup(thread uint32, name kernelcache.Name) 
 	if isJournalName(name.Name) {
 		for _, lock := range fs.listProtectingLocks(name) {
 			lock.isJournalKnown.Store(true)
-			if thread != 0 {
-				fs.journals.endRecoveryRefusal(thread, lock)
-			}
+			fs.journals.endRecoveryRefusal(thread, lock)
 		}
 	}
 }
@@ -230,7 +228,9 @@ func (checks *journalChecks) removeLock(file, owner uint64) {
 
 // recordRefusal must precede the reply to a LOOKUP or GETATTR that is refused.
 func (checks *journalChecks) recordRefusal(request request) {
-	checks.refusals.Add(request.Pid, checks.eventCount.Add(1))
+	if request.Pid != 0 {
+		checks.refusals.Add(request.Pid, checks.eventCount.Add(1))
+	}
 }
 
 // removeHandleLocks precedes the release of handle, which ends the locks of its open file description without a request.
@@ -280,7 +280,7 @@ func (checks *journalChecks) checkRead(request request, owner uint64) error {
 	return nil
 }
 
-// checkGetattr takes a GETATTR, which names no lock owner. That of thread 0 may be another process's, so it verifies no lock.
+// checkGetattr takes a GETATTR, which names no lock owner.
 func (checks *journalChecks) checkGetattr(request request) error {
 	for _, lock := range checks.listUnverified(request.id) {
 		if !lock.isHeldBy(request.Pid) {
@@ -290,9 +290,7 @@ func (checks *journalChecks) checkGetattr(request request) error {
 			checks.endRecoveryRefusal(request.Pid, lock)
 			return errJournalUnknown
 		}
-		if request.Pid != 0 {
-			lock.recordUse(request.Pid)
-		}
+		lock.recordUse(request.Pid)
 	}
 	return nil
 }

@@ -110,6 +110,18 @@ func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
 	}
 }
 
+func TestRefusalOfUntraceableCallerFailsNoSQLiteRead(t *testing.T) {
+	mount := startMount(t, directReadsVariable+"=1", otherNamespaceSetting)
+	mount.addFile("database", "header")
+	database := mount.openFile("database", os.O_RDWR|databaseFlag)
+	setDatabaseLock(t, database, unix.F_SETLK, unix.F_RDLCK)
+	if exec.Command("stat", mount.getPath(refusedName)).Run() == nil {
+		t.Fatalf("stat of %q has succeeded, expected a refusal", refusedName)
+	}
+	_, err := database.ReadAt(make([]byte, 1), 0)
+	checkError(t, err)
+}
+
 func (daemon *Daemon) RefuseJournal(name string, _ *bool) error {
 	daemon.backend.refusedJournal.Store(&name)
 	return nil

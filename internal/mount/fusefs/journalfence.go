@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -20,6 +22,9 @@ import (
 // old pages into the next holder's journal, or remove that. So each such change requires the lock (journal/bug-743-journal-of-lost-lock.md).
 
 var journalSuffixes = []string{"-journal", "-wal"}
+
+// errFenceFailed counts as a refusal. SQLite takes each error of a stat for absence, and only a refusal then keeps it from discarding its journal.
+var errFenceFailed = fmt.Errorf("the version of an SQLite super-journal cannot be raised: %w", syscall.EHOSTUNREACH)
 
 // getDatabaseName returns the database of which name may be the journal or the log, or "".
 func getDatabaseName(name string) string {
@@ -69,12 +74,15 @@ func (fs *fileSystem) fenceSuperJournal(request request) error {
 	}
 	entry, err := fs.backend.Lookup(uninterruptible, name.Directory, name.Name)
 	if err == nil && entry.Attributes.ID != 0 {
-		_, err = fs.backend.SetAttributes(uninterruptible, request.getCaller(), entry.Attributes.ID, &pb.SetAttributes{})
+		_, err = fs.backend.SetAttributes(uninterruptible, request.getCaller(), entry.Attributes.ID, &pb.SetAttributes{IsFence: true})
 	}
-	if volume.GetErrno(err) != syscall.EHOSTUNREACH { // SQLite takes an error for absence, and only a refusal has a check against that.
+	switch errno := volume.GetErrno(err); {
+	case errno == 0, errno == syscall.ESTALE, errno == syscall.ENOENT, fragment.IsSealed(entry.Attributes.ID): // No removal can follow.
 		return nil
+	case errno == syscall.EHOSTUNREACH:
+		return err
 	}
-	return err
+	return errFenceFailed
 }
 
 // holdsLock is isCaller for a request that names no lock owner. Thread 0 has the locks of all that it stands for.

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"errors"
 	"os"
+	"runtime"
 	"syscall"
 	"testing"
 
@@ -70,5 +71,27 @@ func TestStatUnderExclusiveLockChangesSuperJournal(t *testing.T) {
 		if actual, expected := mount.takeCounts().AttributeChanges != 0, lockType == unix.F_WRLCK; actual != expected {
 			t.Errorf("stat under lock type %d has changed the super-journal: %t, expected %t", lockType, actual, expected)
 		}
+	}
+}
+
+func (daemon *Daemon) RejectFences(bool, *bool) error {
+	daemon.backend.rejectsFences.Store(true)
+	return nil
+}
+
+func TestSQLiteKeepsJournalIfFenceFails(t *testing.T) {
+	const superJournal = "database-mj0A1B2C93D"
+	mount := startMount(t)
+	mount.addFile("database", "header")
+	mount.addFile(superJournal, "names")
+	journalPath := mount.addFile("database-journal", "pages"+sqliteJournalMagic)
+	mount.callDaemon("RejectFences", true)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	setDatabaseLock(t, mount.openFile("database", os.O_RDWR|databaseFlag), unix.F_SETLK, unix.F_WRLCK)
+	_, statErr := os.Stat(mount.getPath(superJournal))
+	removalErr := unix.Unlink(journalPath)
+	if !errors.Is(statErr, syscall.EHOSTUNREACH) || !errors.Is(removalErr, syscall.EHOSTUNREACH) {
+		t.Errorf("stat of the super-journal returned %v and the removal of the journal %v, expected EHOSTUNREACH for both", statErr, removalErr)
 	}
 }

@@ -32,6 +32,7 @@ type memoryBackend struct {
 	leaseExtension         time.Duration
 	syncCount, demandCount atomic.Int64
 	attributeChangeCount   atomic.Int64
+	rejectsFences          atomic.Bool
 	refusedJournal         atomic.Pointer[string]
 	// lossTimes maps a file to the result of GetLossTime.
 	lossTimes sync.Map
@@ -212,6 +213,9 @@ type memoryHandle struct{ *memoryFile }
 
 func (backend *memoryBackend) SetAttributes(ctx context.Context, _ *pb.Credentials, id uint64, change *pb.SetAttributes) (volume.Attributes, error) {
 	backend.attributeChangeCount.Add(1)
+	if change.IsFence && backend.rejectsFences.Load() {
+		return volume.Attributes{}, syscall.EACCES
+	}
 	if change.Size != nil {
 		time.Sleep(time.Duration(backend.truncationDelay.Load()))
 		backend.truncateFile(id, int(*change.Size))

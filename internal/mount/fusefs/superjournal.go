@@ -20,7 +20,7 @@ var superJournalPattern = regexp.MustCompile(`-mj[0-9A-F]{6}9[0-9A-F]{2}$`)
 
 // clearRefusal takes a write or an exclusive lock. SQLite has one before each commit or recovery, and none between a stat and its consequence.
 func (checks *journalChecks) clearRefusal(thread uint32) {
-	if thread != 0 && checks.refusals.Contains(thread) {
+	if checks.refusals.Contains(thread) {
 		checks.refusals.Remove(thread)
 	}
 }

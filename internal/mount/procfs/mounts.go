@@ -1,12 +1,15 @@
 package procfs
 
 import (
+	"fmt"
 	"iter"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
 )
 
 // IterateRootPaths yields the paths at which the root of the file system major:minor is mounted in a visible
@@ -33,4 +36,24 @@ func IterateRootPaths(major, minor int) iter.Seq[string] {
 			}
 		}
 	}
+}
+
+// IsMountDetached reports whether thread is known to have no path to the mount with the ID mountID, because that was unmounted
+// or has another one on top. It sends no request to a file system.
+func (thread Thread) IsMountDetached(mountID uint64) bool {
+	content, err := thread.ReadFile("mountinfo")
+	if err != nil || mountID == 0 {
+		return false
+	}
+	// After chroot(2) to a directory that is no mount point, mountinfo omits the mount that contains it.
+	var root unix.Statx_t
+	err = unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/root", thread), unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &root)
+	if err != nil || root.Mnt_id == mountID {
+		return false
+	}
+	mounts, _ := mountinfo.GetMountsFromReader(strings.NewReader(content), nil) // The kernel's format is valid.
+	index := slices.IndexFunc(mounts, func(mount *mountinfo.Info) bool { return uint64(mount.ID) == mountID })
+	return index < 0 || slices.ContainsFunc(mounts, func(upper *mountinfo.Info) bool {
+		return uint64(upper.Parent) == mountID && upper.Mountpoint == mounts[index].Mountpoint
+	})
 }

@@ -1,5 +1,9 @@
 // Package procfs reads the state of the thread that has made a FUSE request. Each read fails if the thread has
 // ended or is in another PID namespace, or if the process lacks the permission.
+//
+// Any handler may read "status". Most other files
+// need the process's mmap_lock or exec_update_lock, which a page fault, munmap(2) or execve(2) holds until its request is answered.
+// journal/proc-locks.md lists the locks of each file.
 package procfs
 
 import (
@@ -74,10 +78,14 @@ func (thread Thread) ReadStartTime() (uint64, error) {
 	return 0, cmp.Or(err, io.ErrUnexpectedEOF)
 }
 
-// HasEnded reports whether the thread that began at startTime is known to have ended.
-func (thread Thread) HasEnded(startTime uint64) bool {
-	current, err := thread.ReadStartTime()
-	return errors.Is(err, os.ErrNotExist) || err == nil && current != startTime
+// ReadExecutableName returns the base name of the program that thread runs, or "". Unlike argv[0], the process does not choose it.
+func (thread Thread) ReadExecutableName() string {
+	if thread == 0 || !isOwnNamespace() {
+		return ""
+	}
+	target, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", thread)) // An empty target names no program.
+	target = strings.TrimSuffix(target, " (deleted)")
+	return target[strings.LastIndexByte(target, '/')+1:]
 }
 
 // Status is the content of the file "status". It is empty if that cannot be read.

@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
@@ -23,6 +24,9 @@ func (edit *change) checkPermission(inode *pb.Inode, operation *pb.Operation) er
 
 // CheckPermission returns EACCES or EPERM if caller may not apply operation to inode.
 func CheckPermission(caller *pb.Credentials, inode *pb.Inode, operation *pb.Operation) (err error) {
+	if isFence(operation) && (caller.GetIsChecked() || caller.GetIsSquashed()) {
+		return checkAccess(caller, inode, permission.Read)
+	}
 	if caller.GetIsChecked() {
 		err = checkOperation(caller, inode, operation)
 	}
@@ -30,6 +34,12 @@ func CheckPermission(caller *pb.Credentials, inode *pb.Inode, operation *pb.Oper
 		err = checkSquashedOperation(caller, inode, operation)
 	}
 	return err
+}
+
+// isFence reports whether the only purpose of operation is to fail the delayed mutations that require the present version.
+func isFence(operation *pb.Operation) bool {
+	change := operation.GetSetAttributes()
+	return change.GetIsFence() && proto.Equal(change, &pb.SetAttributes{IsFence: true})
 }
 
 func checkOperation(caller *pb.Credentials, inode *pb.Inode, operation *pb.Operation) error {

@@ -1930,7 +1930,9 @@ type SetAttributes struct {
 	// is_open states that size is set through a descriptor that was opened for writing, which needs no permission.
 	IsOpen bool `protobuf:"varint,8,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
 	// is_touch states that both times are the current one, which a user who may write the inode can set.
-	IsTouch       bool `protobuf:"varint,9,opt,name=is_touch,json=isTouch,proto3" json:"is_touch,omitempty"`
+	IsTouch bool `protobuf:"varint,9,opt,name=is_touch,json=isTouch,proto3" json:"is_touch,omitempty"`
+	// is_fence, if no other field is set, makes a change that only raises the version and the change time. It needs only read access.
+	IsFence       bool `protobuf:"varint,10,opt,name=is_fence,json=isFence,proto3" json:"is_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2024,6 +2026,13 @@ func (x *SetAttributes) GetIsOpen() bool {
 func (x *SetAttributes) GetIsTouch() bool {
 	if x != nil {
 		return x.IsTouch
+	}
+	return false
+}
+
+func (x *SetAttributes) GetIsFence() bool {
+	if x != nil {
+		return x.IsFence
 	}
 	return false
 }
@@ -3337,7 +3346,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x10required_version\x18* \x01(\x04R\x0frequiredVersion\x12\x14\n" +
 	"\x05draft\x184 \x01(\x06R\x05draftB\x06\n" +
 	"\x04kind\"\b\n" +
-	"\x06Settle\"\xcd\x02\n" +
+	"\x06Settle\"\xe8\x02\n" +
 	"\rSetAttributes\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
 	"\x03uid\x18\x02 \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
@@ -3347,7 +3356,9 @@ const file_fragment_proto_rawDesc = "" +
 	"\bmtime_ns\x18\x06 \x01(\x10H\x05R\amtimeNs\x88\x01\x01\x12,\n" +
 	"\acleared\x18\a \x01(\v2\x12.roamfs.PrivilegesR\acleared\x12\x17\n" +
 	"\ais_open\x18\b \x01(\bR\x06isOpen\x12\x19\n" +
-	"\bis_touch\x18\t \x01(\bR\aisTouchB\a\n" +
+	"\bis_touch\x18\t \x01(\bR\aisTouch\x12\x19\n" +
+	"\bis_fence\x18\n" +
+	" \x01(\bR\aisFenceB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\a\n" +

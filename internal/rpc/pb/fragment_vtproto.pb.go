@@ -649,6 +649,7 @@ func (m *SetAttributes) CloneVT() *SetAttributes {
 	r.Cleared = m.Cleared.CloneVT()
 	r.IsOpen = m.IsOpen
 	r.IsTouch = m.IsTouch
+	r.IsFence = m.IsFence
 	if rhs := m.Mode; rhs != nil {
 		tmpVal := *rhs
 		r.Mode = &tmpVal
@@ -2906,6 +2907,16 @@ func (m *SetAttributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFence {
+		i--
+		if m.IsFence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsTouch {
 		i--
 		if m.IsTouch {
@@ -4840,6 +4851,9 @@ func (m *SetAttributes) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsTouch {
+		n += 2
+	}
+	if m.IsFence {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9272,6 +9286,26 @@ func (m *SetAttributes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTouch = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15588,6 +15622,26 @@ func (m *SetAttributes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsTouch = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
