@@ -100,9 +100,7 @@ func TestMountProcessEnds(t *testing.T) {
 	process := fixture.startProcess()
 	_, err := openTestFile(t, fixture.getPath("open"), os.O_CREATE|os.O_WRONLY).WriteString("buffered")
 	harness.RequireNoError(t, errors.Join(err, process.Process.Signal(syscall.SIGTERM), process.Wait()))
-	if fixture.isMounted() {
-		t.Fatal("still mounted after SIGTERM")
-	}
+	expectErrno(t, "mkdir after SIGTERM", os.Mkdir(fixture.getPath("directory"), 0o755), syscall.ENOTCONN)
 
 	process = fixture.startProcess()
 	harness.RequireNoError(t, harness.CheckContent(fixture.getPath("open"), []byte("buffered")))

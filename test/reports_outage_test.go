@@ -186,7 +186,7 @@ func checkEvictedMountRefuses(r *scenarioRun) error {
 		r.cluster.ControlProcess(sim.KindMount, unmountedMount, sim.ActionStart))
 }
 
-// terminateMount sends SIGTERM to a mount's process, and waits until it has unmounted and exited.
+// terminateMount sends SIGTERM to a mount's process, and waits until it has exited and its mount point fails calls.
 func (r *scenarioRun) terminateMount(mountID string) error {
 	status, err := r.cluster.GetStatus()
 	if err != nil {
@@ -201,8 +201,8 @@ func (r *scenarioRun) terminateMount(mountID string) error {
 			for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); err = syscall.Kill(mount.PID, 0) {
 				time.Sleep(50 * time.Millisecond)
 			}
-			if entries, listErr := os.ReadDir(mount.Path); err == nil || listErr != nil || len(entries) > 0 {
-				return fmt.Errorf("%s is still mounted after SIGTERM: its listing has %d entries and the error %w", mountID, len(entries), listErr)
+			if entries, listErr := os.ReadDir(mount.Path); err == nil || !errors.Is(listErr, syscall.ENOTCONN) {
+				return fmt.Errorf("%s has not stopped after SIGTERM: its listing has %d entries and the error %w, expected ENOTCONN", mountID, len(entries), listErr)
 			}
 			return nil
 		}

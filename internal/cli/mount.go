@@ -35,8 +35,9 @@ func newMountCommand() *cobra.Command {
 		Use:   "mount --cluster FILE --cert FILE MOUNTPOINT",
 		Short: "Mount the file system",
 		Long: `Mount the file system at the site that the certificate names, and serve it until it is unmounted.
-On SIGTERM, unmount, save the buffered writes and exit. On SIGHUP, reread the certificate, and
-revoked_serials from the cluster file.
+On SIGTERM or SIGINT, save the buffered writes and exit. As after a crash, the mount point then fails
+each call, so that no program saves to the local disk, until this command runs again or umount frees it.
+On SIGHUP, reread the certificate, and revoked_serials from the cluster file.
 
 -o takes ro, suid, dev and noexec, and any flag below with _ for -. A line for /etc/fstab:
 
@@ -121,7 +122,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	var controlServer sync.WaitGroup
 	listener, listenErr := control.Listen(attached.GetDeviceNumber())
 	if listenErr != nil {
-		stop() // Serve then unmounts.
+		stop() // Serve then returns.
 	} else {
 		controlServer.Go(func() {
 			server := control.NewServer(mounted, logger)
@@ -142,7 +143,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	if err = mounted.Close(context.Background()); err != nil {
 		err = fmt.Errorf("save the buffered writes: %w", err)
 	}
-	logger.Info("unmounted")
+	logger.Info("stopped; unless it is unmounted, the mount point fails each call until the next mount")
 	return errors.Join(listenErr, serveErr, err)
 }
 

@@ -174,7 +174,7 @@ func (c controlService) applyAction(p *process, action Action) error {
 		p.isolation.SetClosed(false)
 		return nil
 	case action == ActionStart && run == nil:
-		return c.restartProcess(p)
+		return c.startProcesses(c.ctx, []*process{p}, checkStarted)
 	case action == ActionWipe && run == nil && p.kind == KindNode:
 		return p.wipeDisk()
 	case action == ActionKill && run != nil:
@@ -194,13 +194,4 @@ func (c controlService) isolateProcess(p *process) error {
 	}
 	p.isolation.SetClosed(true)
 	return nil
-}
-
-func (c controlService) restartProcess(p *process) error {
-	if p.kind == KindMount {
-		if err := DetachMounts(p.getPath()); err != nil {
-			return err
-		}
-	}
-	return c.startProcesses(c.ctx, []*process{p}, checkStarted)
 }

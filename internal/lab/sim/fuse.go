@@ -37,9 +37,14 @@ func DetachMounts(path string) error {
 	return err
 }
 
-// abortConnection fails all requests of the FUSE mount at path.
+// abortConnection fails all requests of the FUSE mount at path, which stays mounted.
 func abortConnection(path string) error {
 	if os.Geteuid() == 0 {
+		root, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0) // It keeps the mount busy.
+		if err != nil {
+			return err
+		}
+		defer func() { _ = unix.Close(root) }() // An O_PATH descriptor has nothing to flush.
 		if err := unix.Unmount(path, unix.MNT_FORCE); !errors.Is(err, unix.EBUSY) {
 			return err
 		}
@@ -64,9 +69,10 @@ func abortConnections(path string) {
 	}
 }
 
+// checkMounted blocks until a new mount at path serves. The mount of a former process does not count.
 func checkMounted(path string) error {
 	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(path))
-	if err == nil && len(mounts) == 0 {
+	if err == nil && (len(mounts) == 0 || fusedev.IsDead(path)) {
 		return fmt.Errorf("%q is not mounted", path)
 	}
 	return err

@@ -129,7 +129,7 @@ func (p *process) getLiveRun() *processRun {
 
 // startRun runs command with the process's log, and does not wait until the process is ready.
 func (p *process) startRun(command *exec.Cmd) error {
-	if err := os.MkdirAll(p.getPath(), 0o755); err != nil {
+	if err := os.MkdirAll(p.getPath(), 0o755); err != nil && !errors.Is(err, os.ErrExist) { // A dead mount gives EEXIST.
 		return err
 	}
 	logFile, err := openLog(p.getLogPath())

@@ -45,9 +45,6 @@ func (s *supervisor) destroySite(name string) (err error) {
 			err = errors.Join(err, run.killProcess())
 		}
 	}
-	for _, p := range s.getSiteProcesses(name, KindMount) {
-		err = errors.Join(err, DetachMounts(p.getPath()))
-	}
 	for _, p := range s.getSiteProcesses(name, KindNode) {
 		err = errors.Join(err, p.wipeDisk())
 	}

@@ -22,16 +22,17 @@ const (
 	installAdvice = `install the fuse3 package ("apt install fuse3" or "dnf install fuse3") and run "modprobe fuse"; a container also needs "--device /dev/fuse --cap-add SYS_ADMIN"`
 )
 
-// mountFlags maps each accepted mount option to the flag that it sets or clears.
+// mountFlags maps each accepted mount option to the flag of mount(2) that it sets or clears, and to that flag's attribute of fsmount(2).
 var mountFlags = map[string]struct {
-	flag  uintptr
-	isSet bool
+	flag      uintptr
+	attribute int
+	isSet     bool
 }{
-	"ro": {unix.MS_RDONLY, true}, "rw": {unix.MS_RDONLY, false},
-	"nosuid": {unix.MS_NOSUID, true}, "suid": {unix.MS_NOSUID, false},
-	"nodev": {unix.MS_NODEV, true}, "dev": {unix.MS_NODEV, false},
-	"noexec": {unix.MS_NOEXEC, true}, "exec": {unix.MS_NOEXEC, false},
-	"noatime": {unix.MS_NOATIME, true}, "atime": {unix.MS_NOATIME, false},
+	"ro": {unix.MS_RDONLY, unix.MOUNT_ATTR_RDONLY, true}, "rw": {flag: unix.MS_RDONLY},
+	"nosuid": {unix.MS_NOSUID, unix.MOUNT_ATTR_NOSUID, true}, "suid": {flag: unix.MS_NOSUID},
+	"nodev": {unix.MS_NODEV, unix.MOUNT_ATTR_NODEV, true}, "dev": {flag: unix.MS_NODEV},
+	"noexec": {unix.MS_NOEXEC, unix.MOUNT_ATTR_NOEXEC, true}, "exec": {flag: unix.MS_NOEXEC},
+	"noatime": {unix.MS_NOATIME, unix.MOUNT_ATTR_NOATIME, true}, "atime": {flag: unix.MS_NOATIME},
 }
 
 // CheckAvailability returns an error that says what to install if this user cannot mount with FUSE.
@@ -60,23 +61,22 @@ func MayAllowOther() bool {
 	})
 }
 
-// prepareMountPoint returns the canonical form of path. It removes a roamfs mount whose process has
-// exited, and refuses to cover one that is served.
-func prepareMountPoint(path string) (string, error) {
-	path, err := resolveMountPoint(path)
-	if err != nil {
-		return "", err
+// checkMountPoint returns the canonical form of path. It refuses to cover a roamfs mount that is served.
+func checkMountPoint(path string) (mountPoint string, hasDeadMount bool, err error) {
+	if path, err = resolveMountPoint(path); err != nil {
+		return "", false, err
 	}
-	if _, err := findMount(path); err == nil {
-		// ECONNABORTED means that the connection has ended during the call, when its watchdog exited.
-		if err := unix.Statfs(path, &unix.Statfs_t{}); !errors.Is(err, unix.ENOTCONN) && !errors.Is(err, unix.ECONNABORTED) {
-			return "", errors.New("roamfs is already mounted there")
-		}
-		if err := DetachMountPoint(path); err != nil {
-			return "", err
-		}
+	mounts, err := listMounts(path)
+	switch {
+	case err != nil:
+		return "", false, err
+	case len(mounts) == 0:
+		mountPoint, err = filepath.EvalSymlinks(path + "/.") // The suffix requires a directory.
+		return mountPoint, false, err
+	case !IsDead(path):
+		return "", false, errors.New("roamfs is already mounted there")
 	}
-	return filepath.EvalSymlinks(path + "/.") // The suffix requires a directory.
+	return path, true, nil
 }
 
 // resolveMountPoint follows all symbolic links in path. Unlike filepath.EvalSymlinks, it works if the result is the root of a dead mount.
@@ -93,11 +93,16 @@ func resolveMountPoint(path string) (string, error) {
 	return os.Readlink(fmt.Sprintf("/proc/self/fd/%d", descriptor))
 }
 
-// findMount returns the topmost roamfs mount at mountPoint.
-func findMount(mountPoint string) (*mountinfo.Info, error) {
-	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
+// listMounts returns the roamfs mounts at mountPoint, the oldest first.
+func listMounts(mountPoint string) ([]*mountinfo.Info, error) {
+	return mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
 		return mount.Mountpoint != mountPoint || mount.FSType != "fuse."+subtype, false
 	})
+}
+
+// findMount returns the topmost roamfs mount at mountPoint.
+func findMount(mountPoint string) (*mountinfo.Info, error) {
+	mounts, err := listMounts(mountPoint)
 	if err != nil {
 		return nil, err
 	}
@@ -107,9 +112,12 @@ func findMount(mountPoint string) (*mountinfo.Info, error) {
 	return mounts[len(mounts)-1], nil
 }
 
-// attachMountPoint mounts, and returns the descriptor of the device.
-func attachMountPoint(mountPoint string, options Options) (int, error) {
-	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV)
+// checkOptions returns the flags of mount(2). It precedes any change of the mount point.
+func checkOptions(options Options) (flags uintptr, err error) {
+	if options.AllowOther && !MayAllowOther() {
+		return 0, errors.New("the option allow_other needs root, or user_allow_other in /etc/fuse.conf")
+	}
+	flags = unix.MS_NOSUID | unix.MS_NODEV
 	for _, name := range options.Flags {
 		option, isKnown := mountFlags[name]
 		if !isKnown {
@@ -119,20 +127,42 @@ func attachMountPoint(mountPoint string, options Options) (int, error) {
 			flags |= option.flag
 		}
 	}
+	return flags, nil
+}
+
+// formatData returns the options of the FUSE driver that any user may pass.
+func formatData(options Options) string {
 	data := fmt.Sprintf("default_permissions,max_read=%d", MaxTransferSize)
 	if options.AllowOther {
 		data += ",allow_other"
 	}
-	if os.Geteuid() != 0 {
-		source := strings.NewReplacer(`\`, `\\`, `,`, `\,`).Replace(options.Source)
-		return attachWithHelper(mountPoint, append([]string{data, "subtype=" + subtype, "fsname=" + source}, options.Flags...))
-	}
+	return data
+}
+
+// formatRootData adds the options to formatData that the helper program sets for other users.
+func formatRootData(options Options, descriptor int) string {
+	return fmt.Sprintf("%s,fd=%d,rootmode=%o,user_id=0,group_id=%d", formatData(options), descriptor, unix.S_IFDIR, os.Getegid())
+}
+
+func openDevice() (int, error) {
 	descriptor, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, fmt.Errorf("open %s: %w: %s", devicePath, err, installAdvice)
 	}
-	data += fmt.Sprintf(",fd=%d,rootmode=%o,user_id=0,group_id=%d", descriptor, unix.S_IFDIR, os.Getegid())
-	if err := unix.Mount(options.Source, mountPoint, "fuse."+subtype, flags, data); err != nil {
+	return descriptor, nil
+}
+
+// attachMountPoint mounts, and returns the descriptor of the device. flags is from checkOptions.
+func attachMountPoint(mountPoint string, options Options, flags uintptr) (int, error) {
+	if os.Geteuid() != 0 {
+		source := strings.NewReplacer(`\`, `\\`, `,`, `\,`).Replace(options.Source)
+		return attachWithHelper(mountPoint, append([]string{formatData(options), "subtype=" + subtype, "fsname=" + source}, options.Flags...))
+	}
+	descriptor, err := openDevice()
+	if err != nil {
+		return 0, err
+	}
+	if err := unix.Mount(options.Source, mountPoint, "fuse."+subtype, flags, formatRootData(options, descriptor)); err != nil {
 		return 0, errors.Join(fmt.Errorf("mount(2): %w: %s", err, installAdvice), unix.Close(descriptor))
 	}
 	return descriptor, nil

@@ -55,6 +55,8 @@ type Device struct {
 	clones     []int
 	cloneFiles []*os.File
 	mountPoint string
+	// isReplacement states that mountPoint had a dead mount.
+	isReplacement bool
 	// major and minor are the device number of the mount.
 	major, minor int
 	// capabilities is the result of the INIT exchange.
@@ -76,25 +78,34 @@ type Device struct {
 }
 
 // Mount mounts an empty FUSE file system whose permissions the kernel checks. Calls on it block until Serve.
+// It replaces a dead mount, and leaves one if it then fails.
 func Mount(mountPoint string, options Options) (*Device, error) {
 	if err := CheckAvailability(); err != nil {
 		return nil, err
 	}
-	mountPoint, err := prepareMountPoint(mountPoint)
+	flags, err := checkOptions(options)
 	if err != nil {
 		return nil, err
 	}
+	mountPoint, hasDeadMount, err := checkMountPoint(mountPoint)
+	if err != nil {
+		return nil, err
+	}
+	attach := attachMountPoint
+	if hasDeadMount {
+		attach = replaceDeadMount
+	}
 	restorePageLimit := raisePageLimit(pageLimitPath)
-	descriptor, err := attachMountPoint(mountPoint, options)
+	descriptor, err := attach(mountPoint, options, flags)
 	pageLimit := readPageLimit(pageLimitPath)
 	restorePageLimit()
 	if err != nil {
 		return nil, err
 	}
 	// descriptor is still blocking, so NewFile keeps it out of the runtime's epoll set.
-	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint, pageLimit: pageLimit}
+	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint, isReplacement: hasDeadMount, pageLimit: pageLimit}
 	if err := device.initializeConnection(options); err != nil {
-		return nil, errors.Join(err, device.Close(), DetachMountPoint(mountPoint))
+		return nil, errors.Join(err, device.CancelMount())
 	}
 	return device, nil
 }
@@ -176,6 +187,14 @@ func (device *Device) Unmount() error {
 		return DetachMountPoint(device.mountPoint)
 	}
 	return nil
+}
+
+// CancelMount closes a device that was never served. It unmounts unless that would uncover a directory which a dead mount had covered.
+func (device *Device) CancelMount() error {
+	if device.isReplacement {
+		return device.Close()
+	}
+	return errors.Join(device.Close(), DetachMountPoint(device.mountPoint))
 }
 
 // Close ends the connection, after which the kernel fails requests with ENOTCONN. Serve must have returned.

@@ -39,8 +39,11 @@ const capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLE
 // make each read(2) revalidate expired attributes, so that it returns no old page while this process is paused.
 const CachedReadCapabilities = fuse.CAP_AUTO_INVAL_DATA
 
-// drainTimeout is how long files that are still open stay usable after Serve has unmounted.
-const drainTimeout = time.Second
+const (
+	// drainTimeout is how long Serve goes on after the end of its context while files are open.
+	drainTimeout      = time.Second
+	drainPollInterval = 10 * time.Millisecond
+)
 
 // Mount is a mounted file system.
 type Mount struct {
@@ -73,7 +76,7 @@ func Attach(mountPoint string, options fusedev.Options, logger *slog.Logger) (*M
 	}
 	mount := &Mount{device: device, cache: kernelcache.New(device, logger), logger: logger}
 	if err := mount.startWatchdog(mountPoint); err != nil {
-		return nil, errors.Join(err, device.Unmount(), device.Close())
+		return nil, errors.Join(err, device.CancelMount())
 	}
 	return mount, nil
 }
@@ -116,8 +119,9 @@ func (mount *Mount) chooseReadPolicy() cachePolicy {
 	}
 }
 
-// Serve answers the kernel's requests until the file system is unmounted, or until ctx ends, when it
-// unmounts. It fails if the kernel does not let it set file sizes. After it returns, the kernel serves nothing from its caches.
+// Serve answers the kernel's requests until the file system is unmounted, or until ctx ends. It never unmounts, so the
+// mount point then fails each call with ENOTCONN instead of showing the local directory below it.
+// It fails if the kernel does not let it set file sizes. After it returns, the kernel serves nothing from its caches.
 func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 	if !mount.HasCachedReads && !mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP) {
 		mount.logger.Warn("mmap with MAP_SHARED fails with ENODEV before Linux 6.6; --cached-reads allows it on read-only descriptors")
@@ -151,13 +155,20 @@ func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 	case <-serving.Done():
 	case probeErr = <-probeFailure:
 	}
-	unmountErr := mount.device.Unmount()
-	select {
-	case <-serving.Done():
-	case <-time.After(drainTimeout):
+	// All calls are served until all fail. A program that could still remove files but open none would take those for absent.
+	for deadline := time.Now().Add(drainTimeout); serving.Err() == nil && fs.hasOpenFiles() && time.Now().Before(deadline); {
+		time.Sleep(drainPollInterval)
+	}
+	if serving.Err() == nil {
 		mount.cache.Disable()
 		stopServing()
 	}
 	// The kernel has written stores back whose patches may still wait for the write lease.
-	return errors.Join(probeErr, unmountErr, group.Wait(), mount.device.Close(), mount.watchdog.Stop(), fs.mappings.WaitForAllStores())
+	return errors.Join(probeErr, group.Wait(), mount.device.Close(), mount.watchdog.Stop(), fs.mappings.WaitForAllStores())
+}
+
+func (fs *fileSystem) hasOpenFiles() bool {
+	isOpen := map[uint64]bool{}
+	fs.files.addNodeIDs(isOpen)
+	return len(isOpen) > 0
 }

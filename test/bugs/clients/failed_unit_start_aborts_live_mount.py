@@ -46,7 +46,7 @@ def check_file_system_beneath(simulation):
     simulation.cleanup.callback(subprocess.run, ["umount", "--quiet", mount_point])
     (mount_point / "local").touch()
     run_command(*get_unit_command(simulation, "ExecStart", mount_point))
-    run_command("umount", "--lazy", mount_point)  # The process does this at SIGTERM.
+    run_command("umount", "--lazy", mount_point)
     time.sleep(1)
     if not IS_CONTROL:
         subprocess.run(get_unit_command(simulation, "ExecStopPost", mount_point))

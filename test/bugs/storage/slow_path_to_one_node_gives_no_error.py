@@ -55,7 +55,7 @@ def run_scenario(simulation):
     write_file(f"{prefix}-slow.toml", text.replace(address, start_proxy(address)).encode())
     os.mkdir(mount_path)
     mount = subprocess.Popen([PROGRAM, "mount", mount_path, "--cluster", f"{prefix}-slow.toml", "--cert", f"{prefix}.pem"], stderr=subprocess.DEVNULL)
-    simulation.cleanup_actions.append(lambda: (mount.terminate(), mount.wait()))
+    simulation.cleanup_actions.append(lambda: (mount.terminate(), mount.wait(), subprocess.run(["umount", "--lazy", mount_path])))
     require_condition(wait_until(lambda: os.path.ismount(mount_path), 30), "the second mount has not started")
     failures, durations, deadline = [], [], time.monotonic() + DURATION
     for index in range(8):

@@ -1,0 +1,122 @@
+package fusedev
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// A mount whose process has ended stays at its mount point and fails each call with ENOTCONN, because a program that found the
+// directory below it would save to the local disk. The next mount takes its place without uncovering that directory.
+
+// moveMountBeneath is MOVE_MOUNT_BENEATH of move_mount(2).
+const moveMountBeneath = 0x200
+
+// probeXattrName is in a namespace for which the kernel checks no permission, so it needs no attributes of the root, and a mount
+// refuses it without a request to its site.
+const probeXattrName = "system.roamfs.probe"
+
+// IsDead reports whether the mount at mountPoint has lost its process. It blocks while that process is paused.
+func IsDead(mountPoint string) bool {
+	_, err := unix.Getxattr(mountPoint, probeXattrName, nil)
+	// ECONNABORTED means that the connection has ended during the call, when its watchdog exited.
+	return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
+}
+
+// replaceDeadMount is attachMountPoint for a mount point that has a dead mount.
+func replaceDeadMount(mountPoint string, options Options, flags uintptr) (int, error) {
+	if os.Geteuid() != 0 {
+		// The helper program refuses a mount point that it cannot stat, so the directory is uncovered while that program runs.
+		if err := DetachMountPoint(mountPoint); err != nil {
+			return 0, err
+		}
+		return attachMountPoint(mountPoint, options, flags)
+	}
+	if err := detachUpperMounts(mountPoint); err != nil {
+		return 0, err
+	}
+	descriptor, err := attachBeneath(mountPoint, options, flags)
+	if err != nil {
+		// Linux before 6.5 cannot mount beneath another mount, and later versions refuse that under some kinds of propagation. The
+		// dead mount then stays below the new one. The next replacement detaches the upper one, so there are never more than two.
+		return attachMountPoint(mountPoint, options, flags)
+	}
+	if err := DetachMountPoint(mountPoint); err != nil {
+		return 0, errors.Join(err, unix.Close(descriptor))
+	}
+	return descriptor, nil
+}
+
+// detachUpperMounts leaves only the lowest of the roamfs mounts that cover each other at mountPoint.
+func detachUpperMounts(mountPoint string) error {
+	for {
+		mounts, err := listMounts(mountPoint)
+		// Propagation can also put mounts with the same path side by side, and one unmount then removes both.
+		coversAnother := func(upper *mountinfo.Info) bool {
+			return slices.ContainsFunc(mounts, func(lower *mountinfo.Info) bool { return upper.Parent == lower.ID })
+		}
+		if err != nil || !slices.ContainsFunc(mounts, coversAnother) {
+			return err
+		}
+		if err := DetachMountPoint(mountPoint); err != nil {
+			return err
+		}
+	}
+}
+
+// attachBeneath mounts between the directory mountPoint and the mount that covers it, and returns the descriptor of the device.
+func attachBeneath(mountPoint string, options Options, flags uintptr) (int, error) {
+	configuration, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return 0, os.NewSyscallError("fsopen", err)
+	}
+	defer func() { _ = unix.Close(configuration) }() // It has nothing to flush.
+	descriptor, err := openDevice()
+	if err != nil {
+		return 0, err
+	}
+	mount, err := createMount(configuration, descriptor, options, flags)
+	if err == nil {
+		defer func() { _ = unix.Close(mount) }() // It has nothing to flush.
+		err = os.NewSyscallError("move_mount", unix.MoveMount(mount, "", unix.AT_FDCWD, mountPoint, unix.MOVE_MOUNT_F_EMPTY_PATH|moveMountBeneath))
+	}
+	if err != nil {
+		return 0, errors.Join(err, unix.Close(descriptor))
+	}
+	return descriptor, nil
+}
+
+// createMount returns a mount of the device descriptor that has no mount point. configuration is from fsopen(2).
+func createMount(configuration, descriptor int, options Options, flags uintptr) (int, error) {
+	parameters := append(strings.Split(formatRootData(options, descriptor), ","), "subtype="+subtype, "source="+options.Source)
+	if flags&unix.MS_RDONLY != 0 {
+		parameters = append(parameters, "ro")
+	}
+	for _, parameter := range parameters {
+		var err error
+		if key, value, hasValue := strings.Cut(parameter, "="); hasValue {
+			err = unix.FsconfigSetString(configuration, key, value)
+		} else {
+			err = unix.FsconfigSetFlag(configuration, key)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("fsconfig of %q: %w", parameter, err)
+		}
+	}
+	if err := unix.FsconfigCreate(configuration); err != nil {
+		return 0, os.NewSyscallError("fsconfig", err)
+	}
+	var attributes int
+	for _, option := range mountFlags {
+		if flags&option.flag != 0 {
+			attributes |= option.attribute
+		}
+	}
+	mount, err := unix.Fsmount(configuration, unix.FSMOUNT_CLOEXEC, attributes)
+	return mount, os.NewSyscallError("fsmount", err)
+}
