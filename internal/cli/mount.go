@@ -120,13 +120,15 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 
 	ctx, stop := context.WithCancel(ctx)
 	var controlServer sync.WaitGroup
+	handovers := make(control.Handovers)
+	attached.ServeOtherXattr = handovers.ServeXattr
 	listener, listenErr := control.Listen(attached.GetDeviceNumber())
 	if listenErr != nil {
 		stop() // Serve then returns.
 	} else {
 		controlServer.Go(func() {
 			server := control.NewServer(mounted, logger)
-			server.HasRootSquash = mounted.HasRootSquash()
+			server.HasRootSquash, server.Handovers = mounted.HasRootSquash(), handovers
 			control.RegisterAdmin(server, connection.GetAdminClient())
 			control.RegisterCacheCounts(server, mounted)
 			defer control.RegisterPlacement(ctx, server, mounted)()

@@ -80,7 +80,7 @@ func getRedirectPath(mount *mountinfo.Info, redirect []byte) string {
 
 // exchangeMessages sends message and returns the final response.
 func exchangeMessages(ctx context.Context, mount *mountinfo.Info, message request, report func(volume.Progress)) (response, error) {
-	connection, err := dialMount(mount)
+	connection, err := dialMount(ctx, mount)
 	if err != nil {
 		return response{}, err
 	}
@@ -106,8 +106,8 @@ func exchangeMessages(ctx context.Context, mount *mountinfo.Info, message reques
 	}
 }
 
-// dialMount connects to the socket that has the device number of mount and belongs to its user.
-func dialMount(mount *mountinfo.Info) (*net.UnixConn, error) {
+// dialMount connects to the socket that has the device number of mount and belongs to its user, or else hands one over.
+func dialMount(ctx context.Context, mount *mountinfo.Info) (*net.UnixConn, error) {
 	sockets, err := os.ReadFile("/proc/net/unix")
 	if err != nil {
 		return nil, err
@@ -127,5 +127,5 @@ func dialMount(mount *mountinfo.Info) (*net.UnixConn, error) {
 		}
 		_ = connection.Close()
 	}
-	return nil, fmt.Errorf("mount %q has no control socket: its process has exited or is in another network namespace", mount.Mountpoint)
+	return handOverSocket(ctx, mount.Mountpoint)
 }

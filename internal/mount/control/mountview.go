@@ -59,7 +59,7 @@ func receiveMountPoint(connection *net.UnixConn) (mountPoint *os.File, rest io.R
 	return mountPoint, io.MultiReader(bytes.NewReader(first[:length]), connection), nil
 }
 
-// readMountView returns the mount of mountPoint, which process has sent to the socket socketName.
+// readMountView returns the mount of mountPoint, which process has sent to the server that listens at socketName.
 func readMountView(mountPoint *os.File, process procfs.Thread, socketName string) (view mountView, err error) {
 	var status unix.Statx_t
 	description, err := os.ReadFile(fmt.Sprintf("/proc/self/fdinfo/%d", mountPoint.Fd()))

@@ -2,7 +2,8 @@
 //
 // Invariants:
 //   - A command finds the socket from /proc alone and sends the path as text, which the mount process
-//     resolves. No system call of a command enters the mount, so a cut-off site cannot block it.
+//     resolves. No system call of a command needs a site, so a cut cannot block it. One that finds no socket hands
+//     its own over through the mount (handover.go).
 //   - Each side identifies the other with SO_PEERCRED. A command trusts only a socket of the user
 //     who mounted; the mount process applies POSIX permissions to the command's user and groups, and the
 //     options and nested mount points of the mount through which the command came (mountView).

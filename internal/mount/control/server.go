@@ -36,10 +36,14 @@ const (
 type Server struct {
 	// HasRootSquash, if set before Serve, applies root squash to each Call.Caller.
 	HasRootSquash bool
+	// Handovers, if set before Serve, has further connections.
+	Handovers Handovers
 
-	namespace Namespace
-	logger    *slog.Logger
-	handlers  map[string]func(context.Context, *Call, json.RawMessage) (any, error)
+	// socketName is the address of the listener.
+	socketName string
+	namespace  Namespace
+	logger     *slog.Logger
+	handlers   map[string]func(context.Context, *Call, json.RawMessage) (any, error)
 	// mutex guards connectionCounts, which is indexed by user.
 	mutex            sync.Mutex
 	connectionCounts map[uint32]int
@@ -103,6 +107,17 @@ func (server *Server) Serve(ctx context.Context, listener *net.UnixListener, all
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
+	server.socketName = listener.Addr().String()
+	handlers.Go(func() {
+		for {
+			select {
+			case connection := <-server.Handovers:
+				handlers.Go(func() { server.serveConnection(ctx, connection, allowOther) })
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
 	for ctx.Err() == nil {
 		connection, err := listener.AcceptUnix()
 		if err != nil {
@@ -202,7 +217,7 @@ func (server *Server) receiveRequest(connection *net.UnixConn, call *Call, proce
 	case mountPoint == nil:
 		err = fmt.Errorf("the command has sent no descriptor of the mount point: %w", syscall.EACCES)
 	default:
-		call.mount, err = readMountView(mountPoint, process, connection.LocalAddr().String())
+		call.mount, err = readMountView(mountPoint, process, server.socketName)
 	}
 	switch caller := call.Caller; {
 	case server.HasRootSquash:

@@ -50,6 +50,7 @@ type fileSystem struct {
 	splitReads  splitReads
 	// checkSquashedAccess is nil without root squash.
 	checkSquashedAccess AccessCheck
+	serveOtherXattr     XattrHandler
 	requestCount        atomic.Int64
 }
 
@@ -111,6 +112,7 @@ var operations = [fusedev.OpcodeCount]struct {
 func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 	fs := &fileSystem{
 		backend: backend, device: mount.device, cache: mount.cache, logger: mount.logger, refusalLogs: rate.Sometimes{Interval: time.Second},
+		serveOtherXattr:          mount.ServeOtherXattr,
 		allowsUntraceableCallers: mount.AllowsUntraceableCallers, untraceableLogs: rate.Sometimes{Interval: time.Second},
 		retries:    retryTracker{retries: map[uint32]retry{}},
 		mappings:   writeback.New(pageCache{mount.cache, mount.device}, writeback.DefaultLimits),

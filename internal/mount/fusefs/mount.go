@@ -55,6 +55,8 @@ type Mount struct {
 	// its root. It is off because their calls can lose data. Set it only where fusedev.CheckTracing fails, or the mount cannot
 	// run in its callers' PID namespace (journal/untraceable-callers.md).
 	AllowsUntraceableCallers bool
+	// ServeOtherXattr, if set before Serve, answers a getxattr(2) of a name that no file can have. Without an error, the value is empty.
+	ServeOtherXattr XattrHandler
 	// CheckSquashedAccess must be set before Serve if the certificate has root squash.
 	CheckSquashedAccess AccessCheck
 

@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"cmp"
+	"context"
 	"math"
 	"strings"
 	"syscall"
@@ -8,10 +10,14 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
+
+// XattrHandler answers the getxattr(2) of name by thread, whose user is uid.
+type XattrHandler func(ctx context.Context, name string, thread procfs.Thread, uid uint32) error
 
 func checkXattrName(name string) error {
 	if !fragment.HasXattrNamespace(name) {
@@ -36,7 +42,10 @@ func (request request) replySized(value []byte, bufferSize uint32) error {
 func (fs *fileSystem) getXattr(request request) error {
 	input, name, _ := parseName[fuse.GetXAttrIn](request)
 	if err := checkXattrName(name.Name); err != nil {
-		return err
+		if fs.serveOtherXattr != nil {
+			err = fs.serveOtherXattr(request.GetServerContext(), name.Name, procfs.Thread(request.Pid), request.Uid)
+		}
+		return cmp.Or(err, request.replySized(nil, input.Size))
 	}
 	if fs.refresher.isOwnRequest(request) {
 		return syscall.ENODATA // The kernel would remove the file's capabilities before a chown.
