@@ -20,7 +20,7 @@ def check_sessions(simulation):
     earlier_session.close_file(earlier_session.open_file("scene"))
     terminate_mount(simulation, "vancouver-1")
     session = None
-    with contextlib.suppress(SetUpError):  # A refusal of the connection is correct.
+    with contextlib.suppress(SetUpError, struct.error):  # A refusal of the connection, by a status or by closing it, is correct.
         session = QuerySession(port)
         session.create_file("scene")
     simulation.run_sim("mount", "start", "vancouver-1")
