@@ -22,6 +22,9 @@ The largest commit, with the shortest possible slices, passes.
 
 The scan also finds unknown fields. The generated code keeps them, so a mount could have stored one in a row before a later format gave it a meaning. They are discarded.
 
+The first version trusted that both parsers see the same fields. `FuzzDecode` refuted that in 37 s: the generated code reads a packed element past the end of its field,
+and continues from there, so a message could hide anything from the scan. The scan now checks each packed element and each wire type.
+
 **Cost.** `BenchmarkDecodeRead`, three runs each: 412, 475 and 464 ns without the scan, 595, 732 and 627 ns with it. That is once per request of a mount.
 
 **What remains.** A manifest of 48 KiB can decompress to 1.5 GiB in the mount or `fsck` that reads it; nodes never decompress one. A limit on the ratio would

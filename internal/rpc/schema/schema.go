@@ -46,7 +46,8 @@ type layout struct {
 
 type field struct {
 	isKnown bool
-	// isPacked means that each byte of a length-delimited value can be one element.
+	// wireType is that of one element. isPacked means that several can also be concatenated in a length-delimited value.
+	wireType protowire.Type
 	isPacked bool
 	// elementBytes is the memory that each occurrence adds to a slice.
 	elementBytes int
@@ -75,7 +76,7 @@ func getLayout(descriptor protoreflect.MessageDescriptor) *layout {
 }
 
 func describeField(member protoreflect.FieldDescriptor) field {
-	described := field{isKnown: true}
+	described := field{isKnown: true, wireType: getWireType(member.Kind())}
 	if member.Message() != nil {
 		described.message = getLayout(member.Message())
 	}
@@ -87,6 +88,19 @@ func describeField(member protoreflect.FieldDescriptor) field {
 		described.elementBytes, described.isPacked = wordBytes, described.message == nil
 	}
 	return described
+}
+
+func getWireType(kind protoreflect.Kind) protowire.Type {
+	switch kind {
+	case protoreflect.MessageKind, protoreflect.BytesKind, protoreflect.StringKind:
+		return protowire.BytesType
+	case protoreflect.Fixed64Kind, protoreflect.Sfixed64Kind, protoreflect.DoubleKind:
+		return protowire.Fixed64Type
+	case protoreflect.Fixed32Kind, protoreflect.Sfixed32Kind, protoreflect.FloatKind:
+		return protowire.Fixed32Type
+	default:
+		return protowire.VarintType
+	}
 }
 
 // Summary is the result of Scan.
@@ -124,7 +138,7 @@ func (summary *Summary) addMessage(message *layout, encoded []byte) error {
 		if valueLength < 0 {
 			return fmt.Errorf("field %d of %s: %w", number, message.descriptor.FullName(), protowire.ParseError(valueLength))
 		}
-		if err := summary.addField(message, number, content); err != nil {
+		if err := summary.addField(message, number, wireType, content); err != nil {
 			return err
 		}
 		encoded = encoded[valueLength:]
@@ -132,8 +146,10 @@ func (summary *Summary) addMessage(message *layout, encoded []byte) error {
 	return nil
 }
 
-// addField takes the content of a length-delimited value, or nil for a number.
-func (summary *Summary) addField(message *layout, number protowire.Number, content []byte) error {
+// addField takes the content of a length-delimited value, or nil for a number. The generated decoders read the last packed element,
+// and the parts of a map entry, without regard to where their field ends. They would then find other fields than the scan has,
+// so each element must be complete and have its declared type.
+func (summary *Summary) addField(message *layout, number protowire.Number, wireType protowire.Type, content []byte) error {
 	if int(number) >= len(message.fields) || !message.fields[number].isKnown {
 		if summary.UnknownNumber == 0 && !message.descriptor.ReservedRanges().Has(number) {
 			summary.UnknownNumber, summary.UnknownIn = number, message.descriptor.FullName()
@@ -141,11 +157,20 @@ func (summary *Summary) addField(message *layout, number protowire.Number, conte
 		return nil
 	}
 	member := &message.fields[number]
-	summary.DecodedBytes += member.elementBytes
-	if member.isPacked {
-		summary.DecodedBytes += member.elementBytes * len(content)
+	if member.isPacked && wireType == protowire.BytesType {
+		for len(content) > 0 {
+			length := protowire.ConsumeFieldValue(number, member.wireType, content)
+			if length < 0 {
+				return fmt.Errorf("an element of field %d of %s: %w", number, message.descriptor.FullName(), protowire.ParseError(length))
+			}
+			summary.DecodedBytes, content = summary.DecodedBytes+member.elementBytes, content[length:]
+		}
+		return nil
 	}
-	if member.message == nil {
+	if wireType != member.wireType {
+		return fmt.Errorf("field %d of %s has wire type %d, expected %d", number, message.descriptor.FullName(), wireType, member.wireType)
+	}
+	if summary.DecodedBytes += member.elementBytes; member.message == nil {
 		return nil
 	}
 	return summary.addMessage(member.message, content)
