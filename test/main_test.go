@@ -25,7 +25,7 @@ const (
 func TestMain(m *testing.M) {
 	os.Exit(harness.RunTests(m,
 		"TestReportedBugsAreAbsent", "TestPromisesHoldUnderEveryFault", "TestCutHandoffsKeepOneOwner", "TestFileSemanticsAcrossSites",
-		"TestCutOffSiteKeepsWorkingOnItsShot", "TestFullDisksRefuseWritesAndRecover"))
+		"TestRollingUpgradeFailsNoCall", "TestCutOffSiteKeepsWorkingOnItsShot", "TestFullDisksRefuseWritesAndRecover"))
 }
 
 func buildTopology(siteCount int, mountCount uint32) *sim.Topology {

@@ -129,6 +129,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 		controlServer.Go(func() {
 			server := control.NewServer(mounted, logger)
 			server.HasRootSquash, server.Handovers = mounted.HasRootSquash(), handovers
+			server.GetRequiredFormat = connection.GetRequiredFormat
 			control.RegisterAdmin(server, connection.GetAdminClient())
 			control.RegisterCacheCounts(server, mounted)
 			defer control.RegisterPlacement(ctx, server, mounted)()

@@ -60,6 +60,7 @@ func (o *nodeOptions) runNode(command *cobra.Command, _ []string) (err error) {
 	slog.SetDefault(o.config.Logger)
 	o.reloadOnSignal(command.Context(), o.config.Credentials, o.config.Logger)
 	clock.AlignTicks(o.config.Credentials.GetIdentity().Site)
+	o.config.ProgramVersion = getVersionInfo().Version
 	running, err := node.Start(o.config)
 	if err != nil {
 		return err

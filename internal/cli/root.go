@@ -65,6 +65,7 @@ func newRootCommand() *cobra.Command {
 		newRestoreCommand(),
 		newSiteCommand(),
 		newStatusCommand(),
+		newUpgradeCommand(),
 		newDashboardCommand(),
 		newFsckCommand(),
 		newSimCommand(),

@@ -60,11 +60,11 @@ func writeStatus(table io.Writer, status *admin.Status) {
 	for _, name := range status.RunningRemovedSites {
 		fmt.Fprintf(table, "%s\t-\t-\t-\trunning, but removed according to another site: stop its nodes, unless that site has missed a restore\n", name)
 	}
-	fmt.Fprintln(table, "\nNODE\tREPLICAS\tLEADERS\tMOUNTS\tDATA\tCACHE\tAVAILABLE\tSTATE")
+	fmt.Fprintln(table, "\nNODE\tREPLICAS\tLEADERS\tMOUNTS\tDATA\tCACHE\tAVAILABLE\tVERSION\tSTATE")
 	for _, site := range status.Sites {
 		for _, node := range site.Nodes {
-			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", node.Name, node.ReplicaCount, node.LeaderCount, node.MountCount,
-				humanize.IBytes(node.ExtentBytes), humanize.IBytes(node.CacheBytes), humanize.IBytes(node.AvailableBytes), formatNodeState(node))
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.ReplicaCount, node.LeaderCount, node.MountCount,
+				humanize.IBytes(node.ExtentBytes), humanize.IBytes(node.CacheBytes), humanize.IBytes(node.AvailableBytes), formatNodeVersion(node.NodeVersion), formatNodeState(node))
 		}
 	}
 	if len(status.Links) > 0 {

@@ -180,6 +180,15 @@ check_mutant entry-delta RandomPaging 'stale or wrong read|; expected|failed wit
 check_mutant entry-copy-in-transfer DestinationKeepsTheCopy 'with entries .*; expected' \
   protocol/shard/entry_copy.go ' || copier.view.GetReceived(entryCopy.Site) < reply.Sequence' ''
 
+check_mutant format-of-message RandomUpgrades 'format lost' \
+  protocol/shard/format.go 'message.Format = term.config.Formats.GetActive().Encode()' ''
+
+check_mutant format-of-rows RandomUpgrades 'format lost|old program' \
+  protocol/shard/leader.go 'leader.recordActiveFormat(leader.view.GetFormat())' ''
+
+check_mutant format-of-command RandomUpgrades 'old program' \
+  protocol/state/format.go 'format.Check(version, latest); err != nil' 'format.Check(version, latest); false'
+
 # Bash can forget the exit status of a finished job, so each mutant that is caught removes its directory instead.
 wait
 uncaught=$(ls "$work_directory")

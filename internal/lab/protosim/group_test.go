@@ -65,13 +65,14 @@ func (group *group) publishCommands(index uint64) {
 		if err := command.UnmarshalVT(logged.encoded); err != nil {
 			panic(err)
 		}
-		result := state.Apply(group.site.number, group.shard, group.rows, logged.index, logged.encoded).(*state.Result)
+		result := state.ApplyInProgram(nextFormat, group.site.number, group.shard, group.rows, logged.index, logged.encoded).(*state.Result)
 		if install := command.GetInstall(); install != nil {
 			install.Deliver.Transfers = nil // They would only obscure the trace.
 		}
 		sim.hashEvent(logged.encoded)
 		sim.writeTrace("apply shard%d.%d index %d %v => %v %v", group.site.number, group.shard, logged.index, command, result.Code, &pb.FragmentList{Fragments: result.Fragments})
 		sim.noteStep()
+		group.checkCommandFormat(result.Fragments)
 		sim.checkOwners(group.shard, result.Fragments)
 		sim.counts["handoff"] += min(len(command.GetRelease().GetCandidates()), len(result.Fragments))
 		sim.countPaging(command, result.Fragments)

@@ -46,6 +46,7 @@ type simulation struct {
 	mounts  []*mount
 	model   *model
 	extents extentModel
+	formats formatModel
 	// stepCount counts the instants with a send, a proposal, an apply or a staging, except for heartbeats.
 	stepCount    int
 	lastStepTime time.Duration
@@ -68,6 +69,7 @@ type simulation struct {
 func runSimulation(seed uint64, traceOutput io.Writer, scenario func(*simulation)) (sim *simulation, err error) {
 	loop := raftsim.NewLoop(seed)
 	sim = &simulation{loop: loop, random: loop.Random, traceOutput: traceOutput, counts: map[string]int{}}
+	sim.formats.firstVersions = map[uint64]uint64{}
 	defer func() {
 		if value := recover(); value != nil && sim.violation == nil {
 			sim.violation = fmt.Errorf("at %v: panic: %v\n%s", loop.GetElapsedTime(), value, debug.Stack())

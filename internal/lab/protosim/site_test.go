@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/shard"
@@ -40,6 +41,9 @@ type node struct {
 	// replicas belong to the running process.
 	replicas   []*replica
 	isIsolated bool
+	// latestFormat is that of the installed program, or 0 for format.Latest. formats belongs to the running process.
+	latestFormat format.Version
+	formats      *format.Tracker
 }
 
 func newSite(sim *simulation, number uint32) *site {
@@ -90,6 +94,9 @@ func (site *site) hasQuorum() bool {
 }
 
 func (node *node) startProcess() {
+	if node.machine.Process == nil {
+		node.formats = &format.Tracker{Latest: node.latestFormat}
+	}
 	if err := node.machine.Start(); err != nil {
 		node.site.sim.reportViolation("start node %d of site %d: %v", node.machine.Node, node.site.number, err)
 	}
@@ -146,7 +153,9 @@ func (replica *replica) Apply(store kv.Store, index uint64, command []byte) any 
 	if replica.leader != nil {
 		group.publishCommands(index)
 	}
-	result := state.Apply(group.site.number, group.shard, store, index, command)
+	group.site.sim.formats.lastNode = replica.node
+	result := state.ApplyInProgram(replica.node.formats.GetLatest(), group.site.number, group.shard, store, index, command)
+	replica.node.checkProgram(state.NewView(store).GetFormat())
 	replica.leaseEnds.RecordResult(result.(*state.Result), replica.node.Now())
 	replica.outages.RecordResult(result.(*state.Result), replica.node.Now())
 	return result
@@ -168,7 +177,7 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 		Site:           group.site.number, Shard: group.shard, ShardCount: sim.shardCount, Term: term, Seed: sim.random.Uint64(), LeaseEnds: replica.leaseEnds, LoggedOutages: replica.outages,
 		Logger: slog.New(slog.DiscardHandler), MovesOnAccess: sim.movesOnAccess, CacheBudget: &shard.CacheBudget{MaxBytes: 128 << 20},
 	}
-	config.Paging = sim.paging
+	config.Paging, config.Formats, sim.formats.lastNode = sim.paging, replica.node.formats, replica.node
 	config.RelayPolicy, config.SelectRelayNode = sim.relayPolicy, replica.selectRelayNode
 	config.RemovedSites, config.Sites = sim.getRemovedSiteMask(), fragment.ListSites(sim.getLostSiteMask()&^sim.getRemovedSiteMask())
 	for _, site := range sim.sites {
@@ -178,6 +187,7 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 	env := &environment{machineClock: &replica.node.machineClock, replica: replica, term: term}
 	replica.leader = shard.NewLeader(config, env)
 	env.leader = replica.leader
+	replica.node.checkProgram(group.view.GetFormat())
 	replica.runTimers()
 }
 
@@ -208,6 +218,7 @@ func (env *environment) HasLeaderLease() bool { return env.replica.raftGroup.Has
 func (env *environment) HasFreeSpace() bool   { return !env.getSite().isFull }
 
 func (env *environment) Send(message *pb.Message) {
+	env.getSite().sim.checkMessageFormat(message)
 	if site := env.getSite(); !env.replica.node.isIsolated {
 		site.sim.network.sendOverNode(site.number, env.replica.node.machine.Node, message)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -23,7 +24,7 @@ func (method Method[Parameters, Result]) Invoke(ctx context.Context, path string
 	var result Result
 	encoded, err := json.Marshal(parameters)
 	if err == nil {
-		encoded, err = followRedirects(ctx, path, request{Version: protocolVersion, Method: string(method), Parameters: encoded}, report)
+		encoded, err = followRedirects(ctx, path, request{Version: format.Latest, Method: string(method), Parameters: encoded}, report)
 	}
 	if err == nil {
 		err = json.Unmarshal(encoded, &result)

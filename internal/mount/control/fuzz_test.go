@@ -20,8 +20,8 @@ import (
 // testMountPoint stands for the mount point of the test's server, which never enters it.
 const testMountPoint = "/proc"
 
-// startTestServer serves testTree, and answers admin calls with siteMap. It returns a function that sends one request.
-func startTestServer(tb testing.TB, siteMap *pb.SiteMap) (exchange func(encoded []byte) (response, error)) {
+// startTestServer serves testTree and empty admin responses. It returns a function that sends one request.
+func startTestServer(tb testing.TB) (exchange func(encoded []byte) (response, error)) {
 	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(testMountPoint))
 	if err != nil {
 		tb.Fatal(err)
@@ -32,7 +32,7 @@ func startTestServer(tb testing.TB, siteMap *pb.SiteMap) (exchange func(encoded 
 	}
 	server := NewServer(testTree, slog.New(slog.DiscardHandler))
 	RegisterAdmin(server, admin.NewForwardingClient(func(context.Context, *pb.AdminRequest) (*pb.AdminResponse, error) {
-		return &pb.AdminResponse{Map: siteMap}, nil
+		return &pb.AdminResponse{}, nil
 	}, &cluster.Config{}))
 	Register(server, checkPaths, func(ctx context.Context, call *Call, _ pathList) ([]pathFailure, error) {
 		_, err := call.ResolvePath(ctx)
@@ -62,7 +62,7 @@ func FuzzControlRequest(f *testing.F) {
 	f.Add(fmt.Appendf(nil, `{"version":%d,"method":"check_paths","path":"c2hvdC9maWxl","parameters":{"paths":["YQ=="]}}`, format.Latest))
 	f.Add(fmt.Appendf(nil, `{"version":%d,"method":"call_admin","parameters":"CAEYAQ=="}`, format.Latest))
 	f.Add([]byte(`{"version":1,"parameters":[[[[`))
-	exchange := startTestServer(f, nil)
+	exchange := startTestServer(f)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if received, err := exchange(encoded); err != nil || received.Error == "" && received.Result == nil && received.Redirect == nil {
 			t.Fatalf("response is %+v (error %v), expected a final one", received, err)

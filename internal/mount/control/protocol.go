@@ -28,7 +28,6 @@ import (
 )
 
 const (
-	protocolVersion = int(format.Latest)
 	// fileSystemType is the type of a roamfs mount in /proc/self/mountinfo.
 	fileSystemType = "fuse.roamfs"
 )
@@ -38,8 +37,9 @@ type Method[Parameters, Result any] string
 
 // request holds paths as bytes, because a JSON string cannot carry a name that is not UTF-8.
 type request struct {
-	Version int    `json:"version"`
-	Method  string `json:"method"`
+	// Version is the newest format that the command knows. A mount serves newer commands too.
+	Version format.Version `json:"version"`
+	Method  string         `json:"method"`
 	// Path is relative to the mount point.
 	Path       []byte          `json:"path"`
 	Parameters json.RawMessage `json:"parameters"`

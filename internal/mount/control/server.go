@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
@@ -38,6 +39,8 @@ type Server struct {
 	HasRootSquash bool
 	// Handovers, if set before Serve, has further connections.
 	Handovers Handovers
+	// GetRequiredFormat, which may be replaced before Serve, returns the format that a command must know. An older "fsck" would misread stored state.
+	GetRequiredFormat func() format.Version
 
 	// socketName is the address of the listener.
 	socketName string
@@ -75,6 +78,8 @@ func (call *Call) IsPrivileged() bool {
 // NewServer returns a Server with no methods.
 func NewServer(namespace Namespace, logger *slog.Logger) *Server {
 	return &Server{
+		GetRequiredFormat: func() format.Version { return format.Baseline },
+
 		namespace: namespace,
 		logger:    logger,
 		handlers:  map[string]func(context.Context, *Call, json.RawMessage) (any, error){},
@@ -210,8 +215,8 @@ func (server *Server) receiveRequest(connection *net.UnixConn, call *Call, proce
 	switch {
 	case !allowOther && !call.IsPrivileged():
 		err = fmt.Errorf("the mount belongs to user %d and has no allow_other option: %w", os.Geteuid(), syscall.EACCES)
-	case message.Version != protocolVersion:
-		err = fmt.Errorf("the command has control protocol version %d, the mount process has %d: mount again with the same version of roamfs as the command", message.Version, protocolVersion)
+	case message.Version < server.GetRequiredFormat():
+		err = format.UnknownError{Version: server.GetRequiredFormat(), Latest: message.Version}
 	case server.handlers[message.Method] == nil:
 		err = fmt.Errorf("the mount process has no method %q: mount again with this version of roamfs", message.Method)
 	case mountPoint == nil:

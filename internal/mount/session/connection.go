@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
@@ -148,7 +150,7 @@ func (connection *Connection) sendMessage(node uint32, message *pb.Message) {
 	if message.IsPeriodic {
 		lane, maxDelay = laneHeartbeat, heartbeatDelay
 	}
-	connection.getPeer(node, lane).SendDeferred(transport.ServiceShard, transport.NewPayload(encodeMessage(message)), maxDelay)
+	connection.getPeer(node, lane).SendDeferred(transport.ServiceShard, transport.NewPayload(connection.encodeWithFormat(message)), maxDelay)
 }
 
 func encodeMessage(message *pb.Message) []byte {
@@ -220,7 +222,7 @@ func (connection *Connection) receiveMessage(conn *transport.Conn, payload []byt
 	err := message.UnmarshalVT(payload)
 	transport.PutBuffer(payload)
 	if err == nil {
-		err = holder.ValidateMessage(message, connection.shardCount)
+		err = errors.Join(format.Check(format.Decode(message.Format), format.Latest), holder.ValidateMessage(message, connection.shardCount))
 	}
 	if err != nil {
 		connection.logger.Warn("ignored a shard message", "node", conn.GetPeerIdentity().Name, "error", err)
@@ -230,6 +232,6 @@ func (connection *Connection) receiveMessage(conn *transport.Conn, payload []byt
 	session := connection.sessions[message.To.GetMount()]
 	connection.sessionMutex.RUnlock()
 	if session != nil {
-		session.Receive(sender{conn}, message)
+		session.Receive(sender{connection, conn}, message)
 	}
 }

@@ -91,10 +91,13 @@ func (env *environment) LogRefusal(id uint64, ownerSite uint32, cause string) {
 }
 
 // sender is the holder.Sender of the messages of one connection.
-type sender struct{ conn *transport.Conn }
+type sender struct {
+	connection *Connection
+	conn       *transport.Conn
+}
 
 func (from sender) GetNode() uint32 { return from.conn.GetPeerIdentity().Node }
 
 func (from sender) SendAnswer(message *pb.Message) {
-	from.conn.Send(transport.ServiceShard, encodeMessage(message))
+	from.conn.Send(transport.ServiceShard, from.connection.encodeWithFormat(message))
 }

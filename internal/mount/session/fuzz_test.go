@@ -52,8 +52,8 @@ func FuzzReceiveMessage(f *testing.F) {
 			return
 		}
 		session := connection.NewSession(nullHandler{}, 1<<20)
-		session.Receive(sender{conn}, message)
-		session.Receive(sender{conn}, message)
+		session.Receive(sender{connection, conn}, message)
+		session.Receive(sender{connection, conn}, message)
 		for _, query := range []Query{{Content: true}, {List: true}, {Name: "name"}} {
 			session.Peek(fragment.RootID, query)
 		}

@@ -19,6 +19,9 @@ func (leader *Leader) Receive(message *pb.Message) {
 	if leader.isStopped || message.From == nil || message.From.Site != leader.config.Site && leader.peers.getPeer(message.From.Site) == nil {
 		return
 	}
+	if !leader.acceptFormat(message) {
+		return
+	}
 	leader.peers.detectPause()
 	if message.GetHeartbeat().GetHasExited() {
 		leader.startRequest(message)

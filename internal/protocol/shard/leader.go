@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/relay"
@@ -65,6 +67,8 @@ type Config struct {
 	Term         uint64
 	Seed         uint64
 	Logger       *slog.Logger
+	// Formats is shared by the leaders of a process. If it is nil, the leader has its own.
+	Formats *format.Tracker
 	// GetSiteName names a site in refusals and explanations.
 	GetSiteName func(site uint32) string
 	// GetSiteSilence returns for how long the node has had no round trip with a site. A new leader
@@ -119,7 +123,9 @@ type Status struct {
 
 // NewLeader starts a leader. All entries of earlier terms must have been applied. Call RunTimers next.
 func NewLeader(config Config, env Environment) *Leader {
+	config.Formats = cmp.Or(config.Formats, new(format.Tracker))
 	leader := newLeader(config, env)
+	leader.recordActiveFormat(leader.view.GetFormat())
 	leader.registry.loadHolders()
 	leader.peers.loadRemovals()
 	leader.SetSites(config.Sites)

@@ -127,7 +127,7 @@ func (locator *locator) redirectRequest(request *pb.Message, receivedAt clock.In
 	if !request.MayForward || needsProbe || pointer.Site == request.From.Site || locator.peers.isSuspect(pointer.Site) {
 		return &pb.Reply{Code: pb.Code_CODE_NOT_OWNER, Pointer: pointer}, true
 	}
-	locator.env.Send(&pb.Message{
+	locator.sendWithFormat(&pb.Message{
 		From: request.From, To: locator.getPeerAddress(pointer.Site), RequestId: request.RequestId, SentAtNs: request.SentAtNs,
 		Class: request.Class, Fragment: request.Fragment, Expected: pointer, Body: request.Body,
 	})

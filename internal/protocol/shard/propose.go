@@ -24,7 +24,7 @@ type proposal struct {
 
 // proposeCommand returns the result of command once it is applied.
 func (term *termContext) proposeCommand(command *pb.Command) *state.Result {
-	return term.runProposal(proposal{encoded: state.Encode(command)})
+	return term.runProposal(proposal{encoded: term.encodeCommand(command)})
 }
 
 // proposeAfterApply is proposeCommand for a command that depends on the exact state that it is applied to. build is
@@ -58,7 +58,7 @@ func (term *termContext) submitWaiting() {
 	for len(queue.waiting) > 0 && (queue.waiting[0].build == nil || queue.unappliedCount == 0) {
 		next := queue.waiting[0]
 		if queue.waiting = queue.waiting[1:]; next.build != nil {
-			next.encoded = state.Encode(next.build())
+			next.encoded = term.encodeCommand(next.build())
 		}
 		term.submitProposal(next)
 	}

@@ -76,7 +76,7 @@ func (term *termContext) sendOneWay(to *pb.Address, message *pb.Message) {
 	if message.GetStage() != nil || message.GetDeliver() != nil || message.GetCopyEntries() != nil {
 		term.status.HandoffBytes += uint64(message.SizeVT())
 	}
-	term.env.Send(message)
+	term.sendWithFormat(message)
 }
 
 func (term *termContext) sendReply(request *pb.Message, reply *pb.Reply) {
@@ -185,6 +185,7 @@ func (term *termContext) listShards() []uint32 {
 func (term *termContext) createRoot() {
 	isHome := term.config.Site == fragment.GetHome(fragment.RootID) && term.config.Shard == fragment.GetShard(fragment.RootID)
 	if isHome && !term.view.IsOwned(fragment.RootID) && term.view.GetPointer(fragment.RootID) == nil {
+		term.recordActiveFormat(term.config.Formats.GetLatest()) // A new cluster has no older program to go back to.
 		term.proposeCommand(&pb.Command{Kind: &pb.Command_CreateRoot{CreateRoot: &pb.CreateRoot{TimeNs: term.env.GetWallTime()}}})
 	}
 	term.isReady = true

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -46,11 +47,19 @@ type machine struct {
 // Apply applies the encoded pb.Command at log position index to the rows of shard at site.
 // It returns a *Result.
 func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any {
+	return ApplyInProgram(format.Latest, site, shard, store, index, encoded)
+}
+
+// ApplyInProgram is Apply in a program that knows the formats up to latest.
+func ApplyInProgram(latest format.Version, site, shard uint32, store kv.Store, index uint64, encoded []byte) any {
 	command := new(pb.Command)
 	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
 		panic(fmt.Errorf("decode command %d of shard %d: %w", index, shard, err))
 	}
 	state := &machine{NewView(store), store, site, shard, index}
+	if err := state.adoptFormat(command, encoded, latest); err != nil {
+		panic(fmt.Errorf("apply command %d of shard %d: %w", index, shard, err))
+	}
 	result := new(Result)
 	switch kind := command.Kind.(type) {
 	case *pb.Command_CreateRoot:

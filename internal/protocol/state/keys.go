@@ -73,6 +73,9 @@ const (
 	counterPartialFragment
 )
 
+// counterFormat holds the result of View.GetFormat, unless that is format.Baseline.
+const counterFormat = 128
+
 const (
 	numberLength = 8
 	// rowKindIndex is the position of the row kind in a key of tableFragment.

@@ -707,6 +707,7 @@ type NodeStatus struct {
 	// incomplete_search_count counts the searches for extents of removed sites that have ended with EXTENT_CODE_INCOMPLETE_SEARCH.
 	IncompleteSearchCount uint64            `protobuf:"varint,40,opt,name=incomplete_search_count,json=incompleteSearchCount,proto3" json:"incomplete_search_count,omitempty"`
 	Mobility              *MobilityCounters `protobuf:"bytes,24,opt,name=mobility,proto3" json:"mobility,omitempty"`
+	Version               *NodeVersion      `protobuf:"bytes,200,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -863,6 +864,13 @@ func (x *NodeStatus) GetIncompleteSearchCount() uint64 {
 func (x *NodeStatus) GetMobility() *MobilityCounters {
 	if x != nil {
 		return x.Mobility
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetVersion() *NodeVersion {
+	if x != nil {
+		return x.Version
 	}
 	return nil
 }
@@ -1278,7 +1286,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\x06roamfs\x1a\n" +
+	"\vadmin.proto\x12\x06roamfs\x1a\fformat.proto\x1a\n" +
 	"fsck.proto\x1a\fhealth.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xa8\x05\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
@@ -1326,7 +1334,7 @@ const file_admin_proto_rawDesc = "" +
 	"sourceSite\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xe4\x05\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\x94\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -1353,7 +1361,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x14complete_extent_sets\x18  \x03(\rR\x12completeExtentSets\x12.\n" +
 	"\x13lagging_extent_sets\x18! \x03(\rR\x11laggingExtentSets\x126\n" +
 	"\x17incomplete_search_count\x18( \x01(\x04R\x15incompleteSearchCount\x124\n" +
-	"\bmobility\x18\x18 \x01(\v2\x18.roamfs.MobilityCountersR\bmobility\"i\n" +
+	"\bmobility\x18\x18 \x01(\v2\x18.roamfs.MobilityCountersR\bmobility\x12.\n" +
+	"\aversion\x18\xc8\x01 \x01(\v2\x13.roamfs.NodeVersionR\aversion\"i\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\rR\x06voters\x12*\n" +
@@ -1439,6 +1448,7 @@ var file_admin_proto_goTypes = []any{
 	(*RecoveryReply)(nil),     // 23: roamfs.RecoveryReply
 	(*SiteHistory)(nil),       // 24: roamfs.SiteHistory
 	(*Degradation)(nil),       // 25: roamfs.Degradation
+	(*NodeVersion)(nil),       // 26: roamfs.NodeVersion
 }
 var file_admin_proto_depIdxs = []int32{
 	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
@@ -1467,12 +1477,13 @@ var file_admin_proto_depIdxs = []int32{
 	7,  // 23: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
 	25, // 24: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
 	10, // 25: roamfs.NodeStatus.mobility:type_name -> roamfs.MobilityCounters
-	9,  // 26: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 26: roamfs.NodeStatus.version:type_name -> roamfs.NodeVersion
+	9,  // 27: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1480,6 +1491,7 @@ func file_admin_proto_init() {
 	if File_admin_proto != nil {
 		return
 	}
+	file_format_proto_init()
 	file_fsck_proto_init()
 	file_health_proto_init()
 	file_recovery_proto_init()

@@ -313,6 +313,8 @@ type Message struct {
 	ReceivedAtNs int64 `protobuf:"varint,110,opt,name=received_at_ns,json=receivedAtNs,proto3" json:"received_at_ns,omitempty"`
 	// compressed, between gateways only, is the zstd frame of a whole Message. No other field is then set.
 	Compressed []byte `protobuf:"bytes,111,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	// format is the one that the sender knows to be active, as format.Version.Encode gives it.
+	Format uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Reply
@@ -455,6 +457,13 @@ func (x *Message) GetCompressed() []byte {
 		return x.Compressed
 	}
 	return nil
+}
+
+func (x *Message) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -4868,7 +4877,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xf2\x0e\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\x8b\x0f\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -4886,7 +4895,8 @@ const file_message_proto_rawDesc = "" +
 	"\x0ereceived_at_ns\x18n \x01(\x03R\freceivedAtNs\x12\x1e\n" +
 	"\n" +
 	"compressed\x18o \x01(\fR\n" +
-	"compressed\x12%\n" +
+	"compressed\x12\x17\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12%\n" +
 	"\x05reply\x18\x10 \x01(\v2\r.roamfs.ReplyH\x00R\x05reply\x12\"\n" +
 	"\x04read\x18\x11 \x01(\v2\f.roamfs.ReadH\x00R\x04read\x12.\n" +
 	"\bmutation\x18\x12 \x01(\v2\x10.roamfs.MutationH\x00R\bmutation\x121\n" +

@@ -166,6 +166,7 @@ type SiteMap struct {
 	// extent_sets has the nodes that store the extents of each shard, by shard number. If it is
 	// empty, they are those of shards.
 	ExtentSets    []*ReplicaSet `protobuf:"bytes,9,rep,name=extent_sets,json=extentSets,proto3" json:"extent_sets,omitempty"`
+	Formats       *FormatStages `protobuf:"bytes,200,opt,name=formats,proto3" json:"formats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +260,13 @@ func (x *SiteMap) GetRemovedSites() uint32 {
 func (x *SiteMap) GetExtentSets() []*ReplicaSet {
 	if x != nil {
 		return x.ExtentSets
+	}
+	return nil
+}
+
+func (x *SiteMap) GetFormats() *FormatStages {
+	if x != nil {
+		return x.Formats
 	}
 	return nil
 }
@@ -501,7 +509,9 @@ type MembershipChange struct {
 	ReactivatedNode uint32       `protobuf:"varint,3,opt,name=reactivated_node,json=reactivatedNode,proto3" json:"reactivated_node,omitempty"`
 	RemovedNode     uint32       `protobuf:"varint,4,opt,name=removed_node,json=removedNode,proto3" json:"removed_node,omitempty"`
 	// removed_sites adds to SiteMap.removed_sites.
-	RemovedSites  uint32 `protobuf:"fixed32,5,opt,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
+	RemovedSites uint32 `protobuf:"fixed32,5,opt,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
+	// formats raises SiteMap.formats.
+	Formats       *FormatStages `protobuf:"bytes,200,opt,name=formats,proto3" json:"formats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +581,13 @@ func (x *MembershipChange) GetRemovedSites() uint32 {
 	return 0
 }
 
+func (x *MembershipChange) GetFormats() *FormatStages {
+	if x != nil {
+		return x.Formats
+	}
+	return nil
+}
+
 // SiteUpdate is what a node pushes to the other nodes of its site and to its mounts.
 type SiteUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -606,8 +623,10 @@ type SiteUpdate struct {
 	ConfirmationTimes []int64 `protobuf:"varint,19,rep,packed,name=confirmation_times,json=confirmationTimes,proto3" json:"confirmation_times,omitempty"`
 	// map_group_incarnations has the incarnation of each node that is a member in the sender's replica of the site map group.
 	MapGroupIncarnations map[uint32]uint64 `protobuf:"bytes,20,rep,name=map_group_incarnations,json=mapGroupIncarnations,proto3" json:"map_group_incarnations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// format is that of Message.
+	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteUpdate) Reset() {
@@ -764,6 +783,13 @@ func (x *SiteUpdate) GetMapGroupIncarnations() map[uint32]uint64 {
 		return x.MapGroupIncarnations
 	}
 	return nil
+}
+
+func (x *SiteUpdate) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // SiteAdmission is what the running nodes of a site know about the age of its disks. It is never
@@ -1473,7 +1499,7 @@ var File_sitemap_proto protoreflect.FileDescriptor
 
 const file_sitemap_proto_rawDesc = "" +
 	"\n" +
-	"\rsitemap.proto\x12\x06roamfs\x1a\fhealth.proto\"\xef\x02\n" +
+	"\rsitemap.proto\x12\x06roamfs\x1a\fformat.proto\x1a\fhealth.proto\"\xa0\x03\n" +
 	"\aSiteMap\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
@@ -1485,7 +1511,8 @@ const file_sitemap_proto_rawDesc = "" +
 	"\rremoved_nodes\x18\a \x03(\rR\fremovedNodes\x12#\n" +
 	"\rremoved_sites\x18\b \x01(\aR\fremovedSites\x123\n" +
 	"\vextent_sets\x18\t \x03(\v2\x12.roamfs.ReplicaSetR\n" +
-	"extentSets\"O\n" +
+	"extentSets\x12/\n" +
+	"\aformats\x18\xc8\x01 \x01(\v2\x14.roamfs.FormatStagesR\aformats\"O\n" +
 	"\bSiteNode\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.roamfs.SiteNodeStateR\x05state\"\xa3\x01\n" +
@@ -1504,14 +1531,15 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x0ereplaced_voter\x18\x03 \x01(\rR\rreplacedVoter\x12'\n" +
 	"\x0flearner_version\x18\x04 \x01(\x04R\x0elearnerVersion\x12'\n" +
 	"\x0funcopied_voters\x18\x05 \x03(\rR\x0euncopiedVoters\x12)\n" +
-	"\x10uncopied_version\x18\x06 \x01(\x04R\x0funcopiedVersion\"\xdc\x01\n" +
+	"\x10uncopied_version\x18\x06 \x01(\x04R\x0funcopiedVersion\"\x8d\x02\n" +
 	"\x10MembershipChange\x122\n" +
 	"\vadded_nodes\x18\x01 \x03(\v2\x11.roamfs.AddedNodeR\n" +
 	"addedNodes\x12!\n" +
 	"\fdrained_node\x18\x02 \x01(\rR\vdrainedNode\x12)\n" +
 	"\x10reactivated_node\x18\x03 \x01(\rR\x0freactivatedNode\x12!\n" +
 	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\x12#\n" +
-	"\rremoved_sites\x18\x05 \x01(\aR\fremovedSites\"\xfd\x06\n" +
+	"\rremoved_sites\x18\x05 \x01(\aR\fremovedSites\x12/\n" +
+	"\aformats\x18\xc8\x01 \x01(\v2\x14.roamfs.FormatStagesR\aformats\"\x96\a\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
@@ -1539,7 +1567,8 @@ const file_sitemap_proto_rawDesc = "" +
 	"\n" +
 	"is_serving\x18\x12 \x01(\bR\tisServing\x12-\n" +
 	"\x12confirmation_times\x18\x13 \x03(\x03R\x11confirmationTimes\x12b\n" +
-	"\x16map_group_incarnations\x18\x14 \x03(\v2,.roamfs.SiteUpdate.MapGroupIncarnationsEntryR\x14mapGroupIncarnations\x1aG\n" +
+	"\x16map_group_incarnations\x18\x14 \x03(\v2,.roamfs.SiteUpdate.MapGroupIncarnationsEntryR\x14mapGroupIncarnations\x12\x17\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x1aG\n" +
 	"\x19MapGroupIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\f\x10\rJ\x04\b\x0e\x10\x0f\"\xd8\x01\n" +
@@ -1647,7 +1676,8 @@ var file_sitemap_proto_goTypes = []any{
 	(*Capacity)(nil),         // 15: roamfs.Capacity
 	(*Leadership)(nil),       // 16: roamfs.Leadership
 	nil,                      // 17: roamfs.SiteUpdate.MapGroupIncarnationsEntry
-	(*Degradation)(nil),      // 18: roamfs.Degradation
+	(*FormatStages)(nil),     // 18: roamfs.FormatStages
+	(*Degradation)(nil),      // 19: roamfs.Degradation
 }
 var file_sitemap_proto_depIdxs = []int32{
 	3,  // 0: roamfs.SiteMap.nodes:type_name -> roamfs.SiteNode
@@ -1655,25 +1685,27 @@ var file_sitemap_proto_depIdxs = []int32{
 	5,  // 2: roamfs.SiteMap.map_group:type_name -> roamfs.ReplicaSet
 	4,  // 3: roamfs.SiteMap.added_nodes:type_name -> roamfs.AddedNode
 	5,  // 4: roamfs.SiteMap.extent_sets:type_name -> roamfs.ReplicaSet
-	0,  // 5: roamfs.SiteNode.state:type_name -> roamfs.SiteNodeState
-	4,  // 6: roamfs.MembershipChange.added_nodes:type_name -> roamfs.AddedNode
-	2,  // 7: roamfs.SiteUpdate.map:type_name -> roamfs.SiteMap
-	16, // 8: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
-	9,  // 9: roamfs.SiteUpdate.history:type_name -> roamfs.SiteHistory
-	14, // 10: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
-	15, // 11: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
-	18, // 12: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
-	8,  // 13: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
-	1,  // 14: roamfs.SiteUpdate.disk_state:type_name -> roamfs.DiskState
-	17, // 15: roamfs.SiteUpdate.map_group_incarnations:type_name -> roamfs.SiteUpdate.MapGroupIncarnationsEntry
-	10, // 16: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
-	9,  // 17: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
-	12, // 18: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 5: roamfs.SiteMap.formats:type_name -> roamfs.FormatStages
+	0,  // 6: roamfs.SiteNode.state:type_name -> roamfs.SiteNodeState
+	4,  // 7: roamfs.MembershipChange.added_nodes:type_name -> roamfs.AddedNode
+	18, // 8: roamfs.MembershipChange.formats:type_name -> roamfs.FormatStages
+	2,  // 9: roamfs.SiteUpdate.map:type_name -> roamfs.SiteMap
+	16, // 10: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
+	9,  // 11: roamfs.SiteUpdate.history:type_name -> roamfs.SiteHistory
+	14, // 12: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
+	15, // 13: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
+	19, // 14: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
+	8,  // 15: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
+	1,  // 16: roamfs.SiteUpdate.disk_state:type_name -> roamfs.DiskState
+	17, // 17: roamfs.SiteUpdate.map_group_incarnations:type_name -> roamfs.SiteUpdate.MapGroupIncarnationsEntry
+	10, // 18: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
+	9,  // 19: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
+	12, // 20: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_sitemap_proto_init() }
@@ -1681,6 +1713,7 @@ func file_sitemap_proto_init() {
 	if File_sitemap_proto != nil {
 		return
 	}
+	file_format_proto_init()
 	file_health_proto_init()
 	file_sitemap_proto_msgTypes[11].OneofWrappers = []any{
 		(*HistoryCommand_AdvanceRun)(nil),

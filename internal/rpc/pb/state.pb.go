@@ -25,6 +25,10 @@ const (
 
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// format is the one that the leader knew to be active. writer_latest_format is the newest that its program knew, if that
+	// is a later one. format.Version.Encode gives both.
+	Format             uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
+	WriterLatestFormat uint32 `protobuf:"varint,201,opt,name=writer_latest_format,json=writerLatestFormat,proto3" json:"writer_latest_format,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_CreateRoot
@@ -83,6 +87,20 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
 	return file_state_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Command) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Command) GetWriterLatestFormat() uint32 {
+	if x != nil {
+		return x.WriterLatestFormat
+	}
+	return 0
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1848,9 +1866,10 @@ var File_state_proto protoreflect.FileDescriptor
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\x1a\x11transaction.proto\"\xdf\n" +
-	"\n" +
-	"\aCommand\x125\n" +
+	"seal.proto\x1a\x11transaction.proto\"\xab\v\n" +
+	"\aCommand\x12\x17\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x121\n" +
+	"\x14writer_latest_format\x18\xc9\x01 \x01(\rR\x12writerLatestFormat\x125\n" +
 	"\vcreate_root\x18\x01 \x01(\v2\x12.roamfs.CreateRootH\x00R\n" +
 	"createRoot\x12+\n" +
 	"\aexecute\x18\x02 \x01(\v2\x0f.roamfs.ExecuteH\x00R\aexecute\x12+\n" +

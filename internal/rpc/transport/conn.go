@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 )
 
@@ -26,6 +27,8 @@ type Conn struct {
 	socket   *socket
 	identity pki.Identity
 	serial   string
+	// commonFormat is the newest that both programs know.
+	commonFormat format.Version
 	// ctx ends with the connection; its cause is the result of Err.
 	ctx    context.Context
 	cancel context.CancelCauseFunc

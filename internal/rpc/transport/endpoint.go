@@ -32,6 +32,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 )
 
@@ -68,6 +69,9 @@ type Endpoint struct {
 	deferrals       deferralTimer
 	// starvationAllowance is the time.Duration that GetStarvationAllowance returns.
 	starvationAllowance atomic.Int64
+	latestFormat        format.Version
+	// requiredFormat changes only under mutex.
+	requiredFormat atomic.Uint32
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -83,6 +87,7 @@ func NewEndpoint(credentials *pki.Credentials, logger *slog.Logger) *Endpoint {
 	endpoint := &Endpoint{
 		credentials:   credentials,
 		logger:        logger,
+		latestFormat:  format.Latest,
 		requestBudget: semaphore.NewWeighted(clientRequestBudget),
 		refusalLog:    rate.Sometimes{Interval: time.Second},
 		conns:         map[*Conn]struct{}{},
@@ -195,6 +200,10 @@ func (endpoint *Endpoint) runConn(conn *Conn, stream *tls.Conn) error {
 	defer endpoint.mutex.Unlock()
 	if endpoint.conns == nil {
 		return fmt.Errorf("endpoint: %w", net.ErrClosed)
+	}
+	// RequireFormat may have been called during the handshake.
+	if conn.commonFormat < endpoint.GetRequiredFormat() {
+		return ErrVersionMismatch
 	}
 	endpoint.conns[conn] = struct{}{}
 	endpoint.goroutines.Go(conn.writer.runLoop)

@@ -3,12 +3,7 @@ package transport
 import (
 	"encoding/binary"
 	"fmt"
-
-	"github.com/guhl-pictures/roamfs/internal/base/format"
 )
-
-// protocolName is negotiated by ALPN.
-var protocolName = fmt.Sprintf("roamfs/%d", format.Latest)
 
 const (
 	// MaxPayloadLength limits every message, request and response.

@@ -19,10 +19,6 @@ import (
 // maxRoundTripAllowance caps the round-trip time that a slow handshake can suggest.
 const maxRoundTripAllowance = 500 * time.Millisecond
 
-// ErrVersionMismatch is the cause of a refused connection between programs of two wire versions.
-var ErrVersionMismatch = errors.New("the peer runs another version of roamfs than this program, whose protocol is " + protocolName +
-	": all nodes, mounts and commands need the same version")
-
 type streamConstructor func(net.Conn, *tls.Config) *tls.Conn
 
 // startConn authenticates a TCP connection and starts its goroutines. It closes it on failure.
@@ -43,7 +39,7 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	if err != nil {
 		return nil, err
 	}
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{protocolName}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = endpoint.listProtocols(), true
 	stream, startTime := newStream(buffered, config), time.Now()
 	ctx, cancel := context.WithTimeout(ctx, endpoint.getHandshakeTimeout())
 	defer cancel()
@@ -52,15 +48,13 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	}
 	roundTripTime := min(time.Since(startTime), maxRoundTripAllowance)
 	state := stream.ConnectionState()
-	if state.NegotiatedProtocol != protocolName {
-		return nil, ErrVersionMismatch
-	}
 	identity, err := pki.ParseIdentity(state.PeerCertificates[0])
 	if err != nil {
 		return nil, err
 	}
 	buffered.isBuffering = true
 	conn := &Conn{endpoint: endpoint, socket: buffered, identity: identity, serial: pki.FormatSerial(state.PeerCertificates[0])}
+	conn.commonFormat = parseProtocol(state.NegotiatedProtocol)
 	conn.ctx, conn.cancel = context.WithCancelCause(context.Background())
 	conn.writer.conn, conn.writer.tls, conn.writer.wakeup = conn, stream, make(chan struct{}, 1)
 	conn.caller.window, conn.caller.calls = semaphore.NewWeighted(callWindow), map[uint32]*call{}

@@ -212,6 +212,7 @@ func (announcer *announcer) applyUpdate(peer peerRecord) {
 	announcer.mutex.Unlock()
 	switch {
 	case isAgreed:
+		node.acceptFormat(update.Format)
 		node.admission.mergePeerState(peer)
 		if node.mayTakeHistory(update) {
 			node.admission.mergeHistory(update.History)
@@ -331,6 +332,7 @@ func (announcer *announcer) sendUpdates() {
 	node.gateway.SetSuspended(update.Suspension != "")
 	update.Degradation = node.health.degradation.Load()
 	nodeUpdate := update.CloneVT()
+	nodeUpdate.Format = node.formats.GetActive().Encode()
 	nodeUpdate.Admission, nodeUpdate.History = node.admission.state.Load(), node.admission.history.Load()
 	nodeUpdate.VerifiedRunId, nodeUpdate.IsServing, nodeUpdate.DiskState = role.verifiedRunID, role.isServing, role.diskState
 	nodeUpdate.ConfirmationTimes, nodeUpdate.MapGroupIncarnations = node.admission.listConfirmationTimes(), node.getMapGroupIncarnations()

@@ -44,7 +44,7 @@ func (identity diskIdentity) String() string {
 }
 
 // openDataDirectory creates path if it is absent, and checks that it is empty or belongs to
-// expected. The directory stays locked until the result is closed.
+// expected, whose format is the least that it then has. The directory stays locked until the result is closed.
 func openDataDirectory(path string, expected diskIdentity) (*os.File, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
@@ -83,23 +83,19 @@ func restrictToOwner(directory *os.File) error {
 }
 
 func checkIdentity(directory *os.File, expected diskIdentity) error {
-	content, err := os.ReadFile(filepath.Join(directory.Name(), identityFileName))
+	stored, err := readIdentity(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return createIdentity(directory, expected)
 	}
 	if err != nil {
 		return err
 	}
-	var stored diskIdentity
-	if err := json.Unmarshal(content, &stored); err != nil {
-		return fmt.Errorf("parse %s: %w: %w", identityFileName, err, diskio.ErrDamaged)
-	}
-	if stored == expected {
-		return nil
-	}
 	storedVersion, storedAuthority := stored.FormatVersion, stored.Authority
-	if storedVersion < format.OldestStored || storedVersion > expected.FormatVersion {
-		return fmt.Errorf("it has format version %d, and this program reads versions %d to %d", storedVersion, format.OldestStored, expected.FormatVersion)
+	if storedVersion < format.OldestStored || storedVersion > format.Latest {
+		return fmt.Errorf("it has format version %d, and this program reads versions %d to %d: install a newer version of roamfs", storedVersion, format.OldestStored, format.Latest)
+	}
+	if expected.FormatVersion = max(expected.FormatVersion, storedVersion); stored == expected {
+		return nil
 	}
 	if stored.FormatVersion, stored.Authority = expected.FormatVersion, expected.Authority; stored != expected {
 		return fmt.Errorf("it belongs to %v, not to %v", stored, expected)
@@ -111,6 +107,27 @@ func checkIdentity(directory *os.File, expected diskIdentity) error {
 	}
 	// The earlier program must refuse the directory before anything is written that it would misread.
 	return writeIdentity(directory, expected)
+}
+
+func readIdentity(directory *os.File) (stored diskIdentity, err error) {
+	content, err := os.ReadFile(filepath.Join(directory.Name(), identityFileName))
+	if err != nil {
+		return stored, err
+	}
+	if err := json.Unmarshal(content, &stored); err != nil {
+		return stored, fmt.Errorf("parse %s: %w: %w", identityFileName, err, diskio.ErrDamaged)
+	}
+	return stored, nil
+}
+
+// raiseDirectoryFormat makes programs that lack version refuse directory, and returns the version that it then has.
+func raiseDirectoryFormat(directory *os.File, version format.Version) (format.Version, error) {
+	identity, err := readIdentity(directory)
+	if err != nil || identity.FormatVersion >= version {
+		return identity.FormatVersion, err
+	}
+	identity.FormatVersion = version
+	return version, writeIdentity(directory, identity)
 }
 
 func createIdentity(directory *os.File, identity diskIdentity) error {

@@ -44,6 +44,7 @@ func (replica *mapReplica) runLoop() {
 			replica.runFunctions()
 		case <-timer.C:
 			timer.Reset(clock.GetTickDelay(planInterval))
+			replica.proposeFormat()
 			replica.proposePlan()
 		case <-replica.node.applicationContext.Done():
 			return

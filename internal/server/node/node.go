@@ -61,6 +61,8 @@ type Config struct {
 	WitnessPath string
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
+	// ProgramVersion is shown by "roamfs status".
+	ProgramVersion string
 	// Listener, if not nil, is used instead of listening on the node's address. The node closes it.
 	Listener net.Listener
 	// CapacityBytes and CacheBytes are those of extent.ServiceConfig.
@@ -85,6 +87,11 @@ type Node struct {
 	paging           shard.PagingLimits
 	prefetchThrottle *throttle
 	relayPolicy      relay.Policy
+
+	programVersion string
+	formats        format.Tracker
+	// directoryFormat is the format.Version in the identity of directory.
+	directoryFormat atomic.Uint32
 
 	topology atomic.Pointer[topology]
 	watcher  *sitemap.Watcher
@@ -137,6 +144,7 @@ func Start(config Config) (_ *Node, err error) {
 		cacheBudget:      shard.CacheBudget{MaxBytes: cmp.Or(config.MetadataCacheBytes, DefaultMetadataCacheBytes)},
 		paging:           config.Paging,
 		prefetchThrottle: newPrefetchThrottle(),
+		programVersion:   config.ProgramVersion,
 	}
 	defer func() {
 		if err != nil {
@@ -168,7 +176,7 @@ func (node *Node) checkCredentials(config *Config) error {
 
 func (node *Node) openDirectory(config *Config) (err error) {
 	identity := diskIdentity{
-		FormatVersion: format.Latest, Cluster: config.Cluster.Name, ShardCount: config.Cluster.ShardCount, Site: node.site, Node: node.number,
+		FormatVersion: format.Baseline, Cluster: config.Cluster.Name, ShardCount: config.Cluster.ShardCount, Site: node.site, Node: node.number,
 		Authority: config.Credentials.GetAuthorityID(),
 	}
 	if node.directory, err = openDataDirectory(config.DataDirectory, identity); err != nil {
@@ -210,6 +218,10 @@ func (node *Node) openNetwork(config *Config) (err error) {
 	node.learners = newLearners(node)
 	node.endpoint = transport.NewEndpoint(config.Credentials, node.logger)
 	node.addCloser(node.endpoint.Close)
+	node.formats.BeforeRaise = node.endpoint.RequireFormat
+	if err := node.applyFormatStages(node.watcher.GetMap()); err != nil {
+		return err
+	}
 	node.lan = &lan{node: node, pool: node.endpoint.NewPool(func(conn *transport.Conn, lane transport.Lane) {
 		if lane == transport.LaneControl {
 			node.announcer.greetNode(conn.GetPeerIdentity().Node)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,8 +51,20 @@ func TestDataDirectoryIsUpgradedAndNeverDowngraded(t *testing.T) {
 			t.Fatalf("version %d: %v", version, err)
 		}
 	}
-	_, err := openDataDirectory(path, diskIdentity{FormatVersion: format.OldestStored})
-	if expected := "has format version 4"; err == nil || !strings.Contains(err.Error(), expected) {
+	directory, err := openDataDirectory(path, diskIdentity{FormatVersion: format.OldestStored})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range [][2]format.Version{{format.OldestStored, format.Latest}, {format.Latest + 1, format.Latest + 1}} {
+		if stored, err := raiseDirectoryFormat(directory, step[0]); err != nil || stored != step[1] {
+			t.Errorf("version is %d after a raise to %d (error %v), expected %d", stored, step[0], err, step[1])
+		}
+	}
+	if err := directory.Close(); err != nil {
+		t.Fatal(err)
+	}
+	_, err = openDataDirectory(path, diskIdentity{FormatVersion: format.Baseline})
+	if expected := fmt.Sprint("has format version ", format.Latest+1); err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("error is %v, expected %q", err, expected)
 	}
 }

@@ -116,6 +116,7 @@ func (host *relayHost) Send(message *pb.Message) {
 	if len(message.GetReply().GetGrants()) > 0 {
 		host.node.metrics.relayedReplies.Inc()
 	}
+	message.Format = host.node.formats.GetActive().Encode()
 	host.node.router.sendMessage(message)
 }
 

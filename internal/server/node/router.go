@@ -47,6 +47,9 @@ func (router *router) receiveFromMount(conn *transport.Conn, payload []byte) err
 	if err := router.checkShard(message.To.Shard); err != nil {
 		return err
 	}
+	if !router.node.isMountFormatKnown(message) {
+		return nil
+	}
 	router.node.metrics.mountMessages.Inc()
 	if isRequest(message) && message.GetHeartbeat() == nil {
 		router.requestCount.Add(1)
@@ -206,6 +209,9 @@ func (router *router) decodeEnvelope(message envelope) *pb.Message {
 	decoded, err := decodeMessage(message.payload)
 	if err != nil {
 		router.node.logger.Error("dropped an invalid message from a node", "shard", message.to.shard, "error", err)
+	}
+	if !router.node.acceptFormat(decoded.GetFormat()) {
+		return nil
 	}
 	return decoded
 }

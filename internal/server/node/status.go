@@ -131,6 +131,7 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 		IncompleteSearchCount: uint64(extents.IncompleteSearchCount),
 	}
 	status.LaggingExtentSets = slices.DeleteFunc(slices.Clone(status.CompleteExtentSets), func(shard uint32) bool { return slices.Contains(currentShards, shard) })
+	status.Version = node.getVersion()
 	status.Suspension, status.IsOutdated = node.admission.describeSuspension()
 	ledGroups := node.announcer.listLedGroups()
 	for _, group := range host.Groups {

@@ -81,6 +81,7 @@ func (node *Node) runMaintenance(ctx context.Context) {
 			node.logger.Error("cannot adopt the site map", "error", err)
 		}
 		node.learners.updateCatchUps(ctx, node.watcher.GetMap(), node.host.GetStatus())
+		node.followMapFormat()
 		node.router.dropExpired()
 		node.checkSpace()
 		node.health.measureLoss(node.endpoint)
@@ -117,6 +118,9 @@ func (node *Node) adoptOfferedMap() error {
 // adoptMap stores siteMap before anything acts on it: the extent service refuses puts for an
 // outdated replica set, and must go on refusing them after a restart.
 func (node *Node) adoptMap(siteMap *pb.SiteMap, isOtherHistory bool) error {
+	if err := node.applyFormatStages(siteMap); err != nil {
+		return err
+	}
 	if err := storeSiteMap(node.directory, siteMap); err != nil {
 		node.health.handleWriteFailure(err)
 		return err

@@ -87,6 +87,7 @@ type NodeStatus struct {
 	RequestCount uint64 `json:"requests"`
 	// IncompleteSearchCount is that of pb.NodeStatus.
 	IncompleteSearchCount uint64 `json:"-"`
+	NodeVersion
 }
 
 // Degradation is why a node holds no role.
@@ -310,6 +311,7 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, site *pb.AdminResponse,
 		IncompleteSearchCount: node.IncompleteSearchCount,
 		CapacityBytes:         node.Capacity.GetTotalBytes(), AvailableBytes: node.Capacity.GetAvailableBytes(),
 	}
+	status.NodeVersion = summarizeVersion(node.Version)
 	if node.IsOutdated {
 		status.Suspension = node.Suspension
 	}

@@ -44,6 +44,9 @@ func ApplyChange(current *pb.SiteMap, change *pb.MembershipChange) (*pb.SiteMap,
 	if next.RemovedSites |= change.RemovedSites; next.RemovedSites&(1<<next.Site|1) != 0 {
 		return nil, fmt.Errorf("site %d cannot remove itself or site 0", next.Site)
 	}
+	if err := raiseFormats(next, change.Formats); err != nil {
+		return nil, err
+	}
 	for _, added := range change.AddedNodes {
 		if err := addNode(next, added); err != nil {
 			return nil, err

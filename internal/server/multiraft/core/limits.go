@@ -82,5 +82,5 @@ const (
 	catchUpSegmentCount = 256
 )
 
-// wireVersion is the version of pb.RaftEnvelope.
-const wireVersion = uint32(format.Latest)
+// wireVersion is the version of pb.RaftEnvelope. It is not format.Latest, since programs of adjacent versions share groups.
+const wireVersion = uint32(format.Baseline)

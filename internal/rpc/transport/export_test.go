@@ -1,0 +1,6 @@
+package transport
+
+import "github.com/guhl-pictures/roamfs/internal/base/format"
+
+// SetLatestFormat makes endpoint that of a later program. It must have no connection or listener yet.
+func (endpoint *Endpoint) SetLatestFormat(version format.Version) { endpoint.latestFormat = version }
