@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -85,7 +86,7 @@ func writeFsckReport(table io.Writer, report *fsck.Report) {
 	for _, description := range report.Unreachable {
 		fmt.Fprintln(table, "not audited:", description)
 	}
-	for _, detail := range report.Details {
+	for _, detail := range slices.Concat(report.Details, report.RackViolations) {
 		fmt.Fprintln(table, detail)
 	}
 }

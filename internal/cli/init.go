@@ -29,7 +29,7 @@ func newInitCommand() *cobra.Command {
 		outputDirectory string
 	)
 	command := &cobra.Command{
-		Use:   "init --site NAME=HOST[:PORT],... [--site ...]",
+		Use:   "init --site NAME=HOST[:PORT][@RACK],... [--site ...]",
 		Short: "Create a cluster file, a certificate authority and the nodes' certificates",
 		Long: `Create the files of a new cluster:
 
@@ -38,10 +38,12 @@ func newInitCommand() *cobra.Command {
   certs/NODE.pem   one certificate and key for each node
 
 The first site creates the root directory. Nodes are named SITE-1, SITE-2 and so on, and
-the default port is ` + defaultNodePort + `. "roamfs cert issue" makes the certificates of mounts.`,
+the default port is ` + defaultNodePort + `. "roamfs cert issue" makes the certificates of mounts.
+
+@RACK names a node's failure domain. A site with three racks or more survives the loss of one.`,
 		Example: `  roamfs init --dir studio \
     --site vancouver=10.1.0.1,10.1.0.2,10.1.0.3 \
-    --site tokyo=10.2.0.1,10.2.0.2,10.2.0.3`,
+    --site tokyo=10.2.0.1@a,10.2.0.2@b,10.2.0.3@c`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := addSites(&config, siteArguments); err != nil {

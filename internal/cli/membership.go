@@ -20,6 +20,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 const membershipHelp = `
@@ -148,9 +149,9 @@ func (change *membershipChange) findNode(name string) (*cluster.Node, *cluster.S
 }
 
 func newNodeAddCommand() *cobra.Command {
-	var siteName, address, wanAddress string
+	var siteName, address, wanAddress, rack string
 	command := newClusterFileCommand(&cobra.Command{
-		Use:     "add NODE --site SITE --address HOST[:PORT] --cert FILE",
+		Use:     "add NODE --site SITE --address HOST[:PORT] [--rack RACK] --cert FILE",
 		Short:   "Add a node to a running site",
 		Long:    "Add a node. Once it runs, the site moves a share of its replicas and leaders to it." + membershipHelp,
 		Example: "  roamfs node add tokyo-4 --site tokyo --address 10.2.0.4 --cert admin.pem",
@@ -159,7 +160,10 @@ func newNodeAddCommand() *cobra.Command {
 		if site == nil {
 			return fmt.Errorf("--site must name a site of %q, not %q", change.path, siteName)
 		}
-		node := cluster.Node{Number: change.config.GetNextNodeNumber(), Name: name, Address: addDefaultPort(address), IsAdded: true}
+		if rack == "" && slices.ContainsFunc(site.Nodes, func(node cluster.Node) bool { return node.Rack != "" && !node.IsRemoved }) {
+			return fmt.Errorf("--rack is required, because the nodes of site %q have racks", siteName)
+		}
+		node := cluster.Node{Number: change.config.GetNextNodeNumber(), Name: name, Address: addDefaultPort(address), Rack: rack, IsAdded: true}
 		if wanAddress != "" {
 			node.WANAddress = addDefaultPort(wanAddress)
 		}
@@ -180,7 +184,43 @@ func newNodeAddCommand() *cobra.Command {
 	command.Flags().StringVar(&siteName, "site", "", "the node's site")
 	command.Flags().StringVar(&address, "address", "", "the `address` that the node listens on")
 	command.Flags().StringVar(&wanAddress, "wan-address", "", "the `address` that other sites dial, if it differs")
+	command.Flags().StringVar(&rack, "rack", "", "the node's failure domain")
 	markFlagsRequired(command, "site", "address")
+	return command
+}
+
+func newNodeLabelCommand() *cobra.Command {
+	var rack string
+	command := newClusterFileCommand(&cobra.Command{
+		Use:   "label NODE[,NODE...] --rack RACK --cert FILE",
+		Short: "Set the rack of running nodes",
+		Long: `Set the failure domain of nodes. The site then moves replicas in the background, until no rack has two of the same
+data. "roamfs status" lists those that remain. An empty RACK removes the label.` + membershipHelp,
+		Example: "  roamfs node label tokyo-1,tokyo-2,tokyo-3 --rack a --cert admin.pem",
+	}, func(change *membershipChange, names string) error {
+		if err := cluster.CheckRack("--rack", rack); err != nil {
+			return err
+		}
+		sitesByNode := map[uint32]uint32{}
+		for name := range strings.SplitSeq(names, ",") {
+			node, site, err := change.findNode(name)
+			if err != nil {
+				return err
+			}
+			node.Rack, sitesByNode[node.Number] = rack, site.Number
+		}
+		if err := change.reconcileClusterFile(); err != nil {
+			return err
+		}
+		for node, site := range sitesByNode {
+			if err := change.client.LabelNode(change.command.Context(), site, node, rack); err != nil {
+				return err
+			}
+		}
+		return change.writeClusterFile()
+	})
+	command.Flags().StringVar(&rack, "rack", "", "the nodes' failure domain")
+	markFlagsRequired(command, "rack")
 	return command
 }
 
@@ -246,7 +286,7 @@ func newNodeRemoveCommand() *cobra.Command {
 func newSiteCommand() *cobra.Command {
 	const example = "  roamfs site add seoul=10.6.0.1,10.6.0.2,10.6.0.3 --cert admin.pem"
 	return newGroupCommand("site", "Change the sites of a running cluster", example, newClusterFileCommand(&cobra.Command{
-		Use:     "add NAME=HOST[:PORT],... --cert FILE",
+		Use:     "add NAME=HOST[:PORT][@RACK],... --cert FILE",
 		Short:   "Add a site to a running cluster",
 		Long:    "Add a site that owns nothing yet. Its nodes are named NAME-1, NAME-2 and so on." + membershipHelp,
 		Example: example,
@@ -276,7 +316,7 @@ func addSite(change *membershipChange, argument string) error {
 	return nil
 }
 
-// parseSite returns the site NAME=HOST[:PORT],... with the next unused numbers of config.
+// parseSite returns the site NAME=HOST[:PORT][@RACK],... with the next unused numbers of config.
 func parseSite(config *cluster.Config, argument string) (cluster.Site, error) {
 	name, addresses, ok := strings.Cut(argument, "=")
 	if !ok {
@@ -284,10 +324,15 @@ func parseSite(config *cluster.Config, argument string) (cluster.Site, error) {
 	}
 	site := cluster.Site{Number: config.GetNextSiteNumber(), Name: name}
 	for index, address := range strings.Split(addresses, ",") {
+		address, rack, hasRack := strings.Cut(strings.TrimSpace(address), "@")
+		if hasRack && rack == "" {
+			return cluster.Site{}, fmt.Errorf("site %q: a rack must follow the @ after %q", name, address)
+		}
 		site.Nodes = append(site.Nodes, cluster.Node{
-			Number: config.GetNextNodeNumber() + uint32(index), Name: fmt.Sprintf("%s-%d", name, index+1), Address: addDefaultPort(strings.TrimSpace(address)),
+			Number: config.GetNextNodeNumber() + uint32(index), Name: fmt.Sprintf("%s-%d", name, index+1), Address: addDefaultPort(address), Rack: rack,
 		})
 	}
+	sitemap.SetInitialPlacement(&site)
 	return site, nil
 }
 

@@ -45,7 +45,7 @@ On SIGHUP it rereads its certificate, and revoked_serials from the cluster file.
 	flags.Uint32Var(&options.cacheMiB, "cache-mib", 0, "limit of the cache of other sites' data (default: a tenth of the capacity)")
 	flags.Uint32Var(&options.metadataCacheMiB, "metadata-cache-mib", node.DefaultMetadataCacheBytes>>20, "memory for other sites' directories, attributes and small files")
 	markFlagsRequired(command, "name", "data", "cert")
-	command.AddCommand(newNodeAddCommand(), newNodeDrainCommand(), newNodeRemoveCommand())
+	command.AddCommand(newNodeAddCommand(), newNodeLabelCommand(), newNodeDrainCommand(), newNodeRemoveCommand())
 	return command
 }
 

@@ -38,8 +38,10 @@ A topology file is TOML. Only the site names are required; flags override it:
 
   [[sites]]
   name = "berlin"
-  nodes = 5
+  nodes = 6
   mounts = 2
+  racks = 3
+  capacities_mib = [200, 800, 200, 800, 200, 800]
 
   [[sites]]
   name = "sydney"

@@ -67,12 +67,26 @@ func writeStatus(table io.Writer, status *admin.Status) {
 				humanize.IBytes(node.ExtentBytes), humanize.IBytes(node.CacheBytes), humanize.IBytes(node.AvailableBytes), formatNodeVersion(node.NodeVersion), formatNodeState(node))
 		}
 	}
+	writePlacement(table, status)
 	if len(status.Links) > 0 {
 		fmt.Fprintln(table, "\nFROM\tTO\tGATEWAY\tSENT\tFOR MOVES\tSTATE")
 	}
 	for _, link := range status.Links {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", link.From, link.To, link.Gateway,
 			humanize.IBytes(link.SentBytes), humanize.IBytes(link.MigrationBytes), formatLinkState(link))
+	}
+}
+
+// writePlacement writes lines without cells, which leave the width of the columns alone.
+func writePlacement(table io.Writer, status *admin.Status) {
+	var lines []string
+	for _, site := range status.Sites {
+		for _, violation := range site.RackViolations {
+			lines = append(lines, fmt.Sprintf("%s: %v", site.Name, violation))
+		}
+	}
+	if len(lines) > 0 {
+		fmt.Fprintf(table, "\n%s\n", strings.Join(lines, "\n"))
 	}
 }
 
@@ -120,6 +134,9 @@ func formatShardHealth(site admin.SiteStatus) string {
 	if len(site.LeaderlessShards) > 0 {
 		health += fmt.Sprintf(", no leader for %v", site.LeaderlessShards)
 	}
+	if len(site.RackViolations) > 0 {
+		health += ", some replicas share a rack"
+	}
 	if site.RebalancingShardCount > 0 {
 		health += fmt.Sprintf(", %d moving to another node", site.RebalancingShardCount)
 	}
@@ -139,6 +156,9 @@ func formatNodeState(node admin.NodeStatus) string {
 	state := node.State
 	if node.Membership != "active" {
 		state += ", " + node.Membership
+	}
+	if node.Rack != "" {
+		state += ", rack " + node.Rack
 	}
 	if node.Error != "" {
 		state += ": " + node.Error

@@ -4,15 +4,18 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 func (s *supervisor) runWithAdminClient(run func(*admin.Client) error) error {
@@ -45,6 +48,8 @@ func (s *supervisor) waitForAdmission(ctx context.Context) (bool, error) {
 				}
 				if status.IsOutdated {
 					hasOutdatedSite.Store(true)
+				} else if s.isNewWithCapacities(site) {
+					return waitForBalance(ctx, client, site.Number)
 				}
 				return nil
 			})
@@ -63,4 +68,18 @@ func waitForSite(ctx context.Context, client *admin.Client, site uint32) (status
 		return status.IsOutdated || status.IsReachable && status.Suspension == "", nil
 	})
 	return status, err
+}
+
+func (s *supervisor) isNewWithCapacities(site cluster.Site) bool {
+	capacities := s.topology.Sites[s.topology.findSite(site.Name)].CapacitiesMiB
+	return len(s.previousSites) == 0 && len(capacities) > sitemap.ReplicaCount
+}
+
+// waitForBalance returns when a new site has placed its extent groups by capacity, which the cluster file does not have.
+func waitForBalance(ctx context.Context, client *admin.Client, site uint32) error {
+	return pollUntil(ctx, func() (bool, error) {
+		status := client.GetSiteStatus(ctx, site)
+		lacksCapacity := slices.ContainsFunc(status.Map.GetNodes(), func(node *pb.SiteNode) bool { return node.CapacityBytes == 0 })
+		return status.IsReachable && !lacksCapacity && status.RebalancingShardCount == 0, nil
+	})
 }

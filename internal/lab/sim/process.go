@@ -44,6 +44,9 @@ type process struct {
 	directory Directory
 	// address is where a node listens.
 	address string
+	// rack and capacityMiB are those of a node in the topology, or zero.
+	rack        string
+	capacityMiB uint32
 	// metricsAddress is "" without Topology.HasMetrics.
 	metricsAddress string
 	// isolation is closed while the process is cut off from all others.
@@ -103,6 +106,9 @@ func (p *process) getArguments(topology *Topology) []string {
 	arguments := []string{string(p.kind), "--cluster", p.getClusterPath(), "--cert", p.getCertificatePath()}
 	if p.metricsAddress != "" {
 		arguments = append(arguments, "--metrics-address", p.metricsAddress)
+	}
+	if p.capacityMiB != 0 {
+		arguments = append(arguments, "--capacity-mib", fmt.Sprint(p.capacityMiB))
 	}
 	if p.kind == KindNode {
 		return append(arguments, "--name", p.id, "--data", p.getPath())

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/simhook"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 const (
@@ -35,7 +37,10 @@ func (s *supervisor) defineProcesses() {
 		for index := range int(site.getNodeCount()) {
 			node := addProcess(KindNode, index+1, pki.RoleNode)
 			nodeNumber++
-			node.identity.Node = nodeNumber
+			node.identity.Node, node.rack = nodeNumber, site.getRack(index)
+			if len(site.CapacitiesMiB) > 0 {
+				node.capacityMiB = site.CapacitiesMiB[index]
+			}
 			node.address = s.network.addresses.getAddress(siteIndex+1, index+1)
 		}
 		for index := range int(site.getMountCount()) {
@@ -125,7 +130,7 @@ func (s *supervisor) buildClusterConfig(source *process) (*cluster.Config, error
 		if config.GetSite(target.identity.Site) == nil {
 			config.Sites = append(config.Sites, cluster.Site{Number: target.identity.Site, Name: target.site})
 		}
-		node := cluster.Node{Number: target.identity.Node, Name: target.id, Address: target.address}
+		node := cluster.Node{Number: target.identity.Node, Name: target.id, Address: target.address, Rack: target.rack}
 		var err error
 		switch {
 		case source == nil:
@@ -140,5 +145,24 @@ func (s *supervisor) buildClusterConfig(source *process) (*cluster.Config, error
 		site := config.GetSite(target.identity.Site)
 		site.Nodes = append(site.Nodes, node)
 	}
+	for index := range config.Sites {
+		s.setInitialPlacement(&config.Sites[index])
+	}
 	return config, config.Validate()
+}
+
+// setInitialPlacement keeps that of a site which has started before. A rack that the topology leaves open is that of "roamfs node label".
+func (s *supervisor) setInitialPlacement(site *cluster.Site) {
+	index := slices.IndexFunc(s.previousSites, func(previous cluster.Site) bool { return previous.Number == site.Number })
+	if index < 0 {
+		sitemap.SetInitialPlacement(site)
+		return
+	}
+	site.InitialPlacement = s.previousSites[index].InitialPlacement
+	for _, previous := range s.previousSites[index].Nodes {
+		if index := slices.IndexFunc(site.Nodes, func(node cluster.Node) bool { return node.Number == previous.Number }); index >= 0 {
+			node := &site.Nodes[index]
+			node.Rack, node.InitialRack = cmp.Or(node.Rack, previous.Rack), previous.InitialRack
+		}
+	}
 }

@@ -68,7 +68,7 @@ func (s *supervisor) loadMembership() (*cluster.Config, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	s.removedSites = config.RemovedSites
+	s.removedSites, s.previousSites = config.RemovedSites, slices.Concat(config.Sites, config.RemovedSites)
 	s.assignNumbers(config)
 	return config, nil
 }

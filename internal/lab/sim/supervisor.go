@@ -56,6 +56,8 @@ type supervisor struct {
 	processes []*process
 	// removedSites are those of the administrator's cluster file. Their processes start only on request.
 	removedSites []cluster.Site
+	// previousSites are all sites of the administrator's cluster file, as loadMembership has found it.
+	previousSites []cluster.Site
 	// shutdownMutex is held for reading by each action on a process, and for writing by shutdown.
 	shutdownMutex sync.RWMutex
 }

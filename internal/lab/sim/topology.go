@@ -76,6 +76,10 @@ type SiteTopology struct {
 	Name       string  `toml:"name"`
 	NodeCount  *uint32 `toml:"nodes"`
 	MountCount *uint32 `toml:"mounts"`
+	// RackCount divides the nodes among racks in order. 0 means that they have none.
+	RackCount uint32 `toml:"racks,omitempty"`
+	// CapacitiesMiB is empty, or has the capacity of each node.
+	CapacitiesMiB []uint32 `toml:"capacities_mib,omitempty"`
 }
 
 // LinkTopology sets the shape of the link between the sites A and B. A nil field is unchanged.
@@ -201,6 +205,12 @@ func (t *Topology) checkSite(index int) error {
 	if site.getMountCount() > maxProcessesPerSite {
 		return tomlfile.NewFieldError(prefix+"mounts", "must be at most %d, not %d", maxProcessesPerSite, site.getMountCount())
 	}
+	if site.RackCount > site.getNodeCount() {
+		return tomlfile.NewFieldError(prefix+"racks", "must be at most the number of nodes, %d, not %d", site.getNodeCount(), site.RackCount)
+	}
+	if len(site.CapacitiesMiB) > 0 && (len(site.CapacitiesMiB) != int(site.getNodeCount()) || slices.Contains(site.CapacitiesMiB, 0)) {
+		return tomlfile.NewFieldError(prefix+"capacities_mib", "must have a positive number for each of the %d nodes, not %v", site.getNodeCount(), site.CapacitiesMiB)
+	}
 	return cmp.Or(
 		cluster.CheckName(prefix+"name", site.Name),
 		cluster.CheckRange(prefix+"nodes", site.getNodeCount(), maxProcessesPerSite),
@@ -238,7 +248,15 @@ func (t *Topology) GetSiteNames() []string {
 func (t *Topology) findSite(name string) int { return slices.Index(t.GetSiteNames(), name) }
 
 func (s SiteTopology) getNodeCount() uint32 {
-	return *cmp.Or(s.NodeCount, new(uint32(DefaultNodeCount)))
+	return *cmp.Or(s.NodeCount, new(cmp.Or(uint32(len(s.CapacitiesMiB)), DefaultNodeCount)))
+}
+
+// getRack returns the rack of the node with nodeIndex, counted from 0.
+func (s SiteTopology) getRack(nodeIndex int) string {
+	if s.RackCount == 0 {
+		return ""
+	}
+	return fmt.Sprint("rack-", uint32(nodeIndex)*s.RackCount/s.getNodeCount()+1)
 }
 
 func (s SiteTopology) getMountCount() uint32 {

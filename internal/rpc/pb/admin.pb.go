@@ -700,9 +700,9 @@ type NodeStatus struct {
 	Suspension string `protobuf:"bytes,16,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// is_outdated means that the suspension will not end without an administrator.
 	IsOutdated bool `protobuf:"varint,17,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
-	// complete_extent_sets lists the shards for whose extents the node is a voter that has caught up.
+	// complete_extent_sets lists the extent groups for which the node is a voter that has caught up.
 	CompleteExtentSets []uint32 `protobuf:"varint,32,rep,packed,name=complete_extent_sets,json=completeExtentSets,proto3" json:"complete_extent_sets,omitempty"`
-	// lagging_extent_sets lists the shards of which the node may lack extents that another voter has.
+	// lagging_extent_sets lists the extent groups of which the node may lack extents that another voter has.
 	LaggingExtentSets []uint32 `protobuf:"varint,33,rep,packed,name=lagging_extent_sets,json=laggingExtentSets,proto3" json:"lagging_extent_sets,omitempty"`
 	// incomplete_search_count counts the searches for extents of removed sites that have ended with EXTENT_CODE_INCOMPLETE_SEARCH.
 	IncompleteSearchCount uint64            `protobuf:"varint,40,opt,name=incomplete_search_count,json=incompleteSearchCount,proto3" json:"incomplete_search_count,omitempty"`

@@ -400,8 +400,10 @@ type ExtentReplicaSet struct {
 	LearnerVersion uint64 `protobuf:"varint,4,opt,name=learner_version,json=learnerVersion,proto3" json:"learner_version,omitempty"`
 	// uncopied_voters is that of ReplicaSet.
 	UncopiedVoters []uint32 `protobuf:"varint,5,rep,packed,name=uncopied_voters,json=uncopiedVoters,proto3" json:"uncopied_voters,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// split_count is how often the site map has split the extent groups. The set is that of one of the resulting groups.
+	SplitCount    uint32 `protobuf:"varint,6,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExtentReplicaSet) Reset() {
@@ -467,6 +469,13 @@ func (x *ExtentReplicaSet) GetUncopiedVoters() []uint32 {
 		return x.UncopiedVoters
 	}
 	return nil
+}
+
+func (x *ExtentReplicaSet) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
 }
 
 type ExtentPut struct {
@@ -725,12 +734,13 @@ func (x *ExtentListLogs) GetIncludeRecent() bool {
 	return false
 }
 
-// ExtentLogCursor is a position in one node's log of one shard.
+// ExtentLogCursor is a position in one node's log of one extent group.
 type ExtentLogCursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// group is the result of block.Group.Encode.
+	Group         uint32 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Incarnation   uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,9 +775,9 @@ func (*ExtentLogCursor) Descriptor() ([]byte, []int) {
 	return file_extent_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ExtentLogCursor) GetShard() uint32 {
+func (x *ExtentLogCursor) GetGroup() uint32 {
 	if x != nil {
-		return x.Shard
+		return x.Group
 	}
 	return 0
 }
@@ -1399,12 +1409,12 @@ func (x *ExtentStoreIdentity) GetAncestors() []*ExtentLogCursor {
 	return nil
 }
 
-// ExtentCatchUps lists the shards whose extents a store has copied, or has stored from the start.
+// ExtentCatchUps lists the extent groups that a store has copied, or has stored from the start. Each includes the groups that are split from it.
 type ExtentCatchUps struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// disk_incarnation is the node's Raft incarnation. In a later one the list is void, because the disk is outdated.
 	DiskIncarnation uint64   `protobuf:"varint,1,opt,name=disk_incarnation,json=diskIncarnation,proto3" json:"disk_incarnation,omitempty"`
-	Shards          []uint32 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Groups          []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1446,9 +1456,9 @@ func (x *ExtentCatchUps) GetDiskIncarnation() uint64 {
 	return 0
 }
 
-func (x *ExtentCatchUps) GetShards() []uint32 {
+func (x *ExtentCatchUps) GetGroups() []uint32 {
 	if x != nil {
-		return x.Shards
+		return x.Groups
 	}
 	return nil
 }
@@ -1747,13 +1757,15 @@ const file_extent_proto_rawDesc = "" +
 	"\vreplica_set\x18\x0e \x01(\v2\x18.roamfs.ExtentReplicaSetR\n" +
 	"replicaSet\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04dataB\x06\n" +
-	"\x04kind\"\xb2\x01\n" +
+	"\x04kind\"\xd3\x01\n" +
 	"\x10ExtentReplicaSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\rR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x03 \x03(\rR\blearners\x12'\n" +
 	"\x0flearner_version\x18\x04 \x01(\x04R\x0elearnerVersion\x12'\n" +
-	"\x0funcopied_voters\x18\x05 \x03(\rR\x0euncopiedVoters\"\xa4\x01\n" +
+	"\x0funcopied_voters\x18\x05 \x03(\rR\x0euncopiedVoters\x12\x1f\n" +
+	"\vsplit_count\x18\x06 \x01(\rR\n" +
+	"splitCount\"\xa4\x01\n" +
 	"\tExtentPut\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x1c\n" +
 	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x12#\n" +
@@ -1775,7 +1787,7 @@ const file_extent_proto_rawDesc = "" +
 	"\acursors\x18\x01 \x03(\v2\x17.roamfs.ExtentLogCursorR\acursors\x12%\n" +
 	"\x0einclude_recent\x18\x02 \x01(\bR\rincludeRecent\"e\n" +
 	"\x0fExtentLogCursor\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe2\x02\n" +
 	"\rExtentLogPage\x12+\n" +
@@ -1844,7 +1856,7 @@ const file_extent_proto_rawDesc = "" +
 	"\tancestors\x18\x04 \x03(\v2\x17.roamfs.ExtentLogCursorR\tancestors\"S\n" +
 	"\x0eExtentCatchUps\x12)\n" +
 	"\x10disk_incarnation\x18\x01 \x01(\x04R\x0fdiskIncarnation\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xb5\x02\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"\xb5\x02\n" +
 	"\n" +
 	"CacheChunk\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +

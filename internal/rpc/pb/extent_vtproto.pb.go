@@ -143,6 +143,7 @@ func (m *ExtentReplicaSet) CloneVT() *ExtentReplicaSet {
 	r := new(ExtentReplicaSet)
 	r.Version = m.Version
 	r.LearnerVersion = m.LearnerVersion
+	r.SplitCount = m.SplitCount
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -267,7 +268,7 @@ func (m *ExtentLogCursor) CloneVT() *ExtentLogCursor {
 		return (*ExtentLogCursor)(nil)
 	}
 	r := new(ExtentLogCursor)
-	r.Shard = m.Shard
+	r.Group = m.Group
 	r.Incarnation = m.Incarnation
 	r.Sequence = m.Sequence
 	if len(m.unknownFields) > 0 {
@@ -488,10 +489,10 @@ func (m *ExtentCatchUps) CloneVT() *ExtentCatchUps {
 	}
 	r := new(ExtentCatchUps)
 	r.DiskIncarnation = m.DiskIncarnation
-	if rhs := m.Shards; rhs != nil {
+	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
-		r.Shards = tmpContainer
+		r.Groups = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -924,6 +925,11 @@ func (m *ExtentReplicaSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SplitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.UncopiedVoters) > 0 {
 		var pksize2 int
 		for _, num := range m.UncopiedVoters {
@@ -1278,8 +1284,8 @@ func (m *ExtentLogCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x11
 	}
-	if m.Shard != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shard))
+	if m.Group != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Group))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1870,14 +1876,14 @@ func (m *ExtentCatchUps) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Shards) > 0 {
+	if len(m.Groups) > 0 {
 		var pksize2 int
-		for _, num := range m.Shards {
+		for _, num := range m.Groups {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.Shards {
+		for _, num := range m.Groups {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2331,6 +2337,9 @@ func (m *ExtentReplicaSet) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.SplitCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2428,8 +2437,8 @@ func (m *ExtentLogCursor) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Shard != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shard))
+	if m.Group != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Group))
 	}
 	if m.Incarnation != 0 {
 		n += 9
@@ -2667,9 +2676,9 @@ func (m *ExtentCatchUps) SizeVT() (n int) {
 	if m.DiskIncarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskIncarnation))
 	}
-	if len(m.Shards) > 0 {
+	if len(m.Groups) > 0 {
 		l = 0
-		for _, e := range m.Shards {
+		for _, e := range m.Groups {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -3598,6 +3607,25 @@ func (m *ExtentReplicaSet) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UncopiedVoters", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitCount", wireType)
+			}
+			m.SplitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4202,9 +4230,9 @@ func (m *ExtentLogCursor) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shard", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)
 			}
-			m.Shard = 0
+			m.Group = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4214,7 +4242,7 @@ func (m *ExtentLogCursor) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shard |= uint32(b&0x7F) << shift
+				m.Group |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5858,7 +5886,7 @@ func (m *ExtentCatchUps) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.Shards = append(m.Shards, v)
+				m.Groups = append(m.Groups, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -5893,8 +5921,8 @@ func (m *ExtentCatchUps) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Shards) == 0 {
-					m.Shards = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.Groups) == 0 {
+					m.Groups = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -5912,10 +5940,10 @@ func (m *ExtentCatchUps) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.Shards = append(m.Shards, v)
+					m.Groups = append(m.Groups, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Groups", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -7377,6 +7405,25 @@ func (m *ExtentReplicaSet) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UncopiedVoters", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitCount", wireType)
+			}
+			m.SplitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7981,9 +8028,9 @@ func (m *ExtentLogCursor) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shard", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)
 			}
-			m.Shard = 0
+			m.Group = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7993,7 +8040,7 @@ func (m *ExtentLogCursor) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Shard |= uint32(b&0x7F) << shift
+				m.Group |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9638,7 +9685,7 @@ func (m *ExtentCatchUps) UnmarshalVTUnsafe(dAtA []byte) error {
 						break
 					}
 				}
-				m.Shards = append(m.Shards, v)
+				m.Groups = append(m.Groups, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -9673,8 +9720,8 @@ func (m *ExtentCatchUps) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Shards) == 0 {
-					m.Shards = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.Groups) == 0 {
+					m.Groups = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -9692,10 +9739,10 @@ func (m *ExtentCatchUps) UnmarshalVTUnsafe(dAtA []byte) error {
 							break
 						}
 					}
-					m.Shards = append(m.Shards, v)
+					m.Groups = append(m.Groups, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Groups", wireType)
 			}
 		default:
 			iNdEx = preIndex

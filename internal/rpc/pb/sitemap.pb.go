@@ -163,8 +163,8 @@ type SiteMap struct {
 	RemovedNodes []uint32     `protobuf:"varint,7,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	// removed_sites has bit N set if site N was declared lost.
 	RemovedSites uint32 `protobuf:"fixed32,8,opt,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
-	// extent_sets has the nodes that store the extents of each shard, by shard number. If it is
-	// empty, they are those of shards.
+	// extent_sets has the nodes that store each extent group, by block.Group.Index. Its length is the
+	// number of shards times a power of two. If it is empty, the sets are those of shards.
 	ExtentSets    []*ReplicaSet `protobuf:"bytes,9,rep,name=extent_sets,json=extentSets,proto3" json:"extent_sets,omitempty"`
 	Formats       *FormatStages `protobuf:"bytes,200,opt,name=formats,proto3" json:"formats,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -272,9 +272,16 @@ func (x *SiteMap) GetFormats() *FormatStages {
 }
 
 type SiteNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	State         SiteNodeState          `protobuf:"varint,2,opt,name=state,proto3,enum=roamfs.SiteNodeState" json:"state,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	State  SiteNodeState          `protobuf:"varint,2,opt,name=state,proto3,enum=roamfs.SiteNodeState" json:"state,omitempty"`
+	// rack is the node's failure domain. A node without one is a failure domain of its own.
+	Rack string `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
+	// configured_rack is the last rack that the node has reported from its cluster file. Only a
+	// different report replaces rack, so an outdated file does not undo a MembershipChange.
+	ConfiguredRack string `protobuf:"bytes,4,opt,name=configured_rack,json=configuredRack,proto3" json:"configured_rack,omitempty"`
+	// capacity_bytes is the node's weight in the placement of extents, or 0 if it is unknown.
+	CapacityBytes uint64 `protobuf:"varint,5,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +330,27 @@ func (x *SiteNode) GetState() SiteNodeState {
 	return SiteNodeState_SITE_NODE_STATE_ACTIVE
 }
 
+func (x *SiteNode) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+func (x *SiteNode) GetConfiguredRack() string {
+	if x != nil {
+		return x.ConfiguredRack
+	}
+	return ""
+}
+
+func (x *SiteNode) GetCapacityBytes() uint64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
 type AddedNode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -331,6 +359,7 @@ type AddedNode struct {
 	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	Address       string                 `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	WanAddress    string                 `protobuf:"bytes,6,opt,name=wan_address,json=wanAddress,proto3" json:"wan_address,omitempty"`
+	Rack          string                 `protobuf:"bytes,60,opt,name=rack,proto3" json:"rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,7 +436,14 @@ func (x *AddedNode) GetWanAddress() string {
 	return ""
 }
 
-// ReplicaSet assigns a Raft group, or the extents of a shard, to nodes.
+func (x *AddedNode) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+// ReplicaSet assigns a Raft group, or an extent group, to nodes.
 type ReplicaSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// voters[0] is the preferred leader of a Raft group.
@@ -511,7 +547,10 @@ type MembershipChange struct {
 	// removed_sites adds to SiteMap.removed_sites.
 	RemovedSites uint32 `protobuf:"fixed32,5,opt,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
 	// formats raises SiteMap.formats.
-	Formats       *FormatStages `protobuf:"bytes,200,opt,name=formats,proto3" json:"formats,omitempty"`
+	Formats *FormatStages `protobuf:"bytes,200,opt,name=formats,proto3" json:"formats,omitempty"`
+	// labelled_node gets SiteNode.rack = rack.
+	LabelledNode  uint32 `protobuf:"varint,60,opt,name=labelled_node,json=labelledNode,proto3" json:"labelled_node,omitempty"`
+	Rack          string `protobuf:"bytes,61,opt,name=rack,proto3" json:"rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +627,20 @@ func (x *MembershipChange) GetFormats() *FormatStages {
 	return nil
 }
 
+func (x *MembershipChange) GetLabelledNode() uint32 {
+	if x != nil {
+		return x.LabelledNode
+	}
+	return 0
+}
+
+func (x *MembershipChange) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
 // SiteUpdate is what a node pushes to the other nodes of its site and to its mounts.
 type SiteUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -624,7 +677,9 @@ type SiteUpdate struct {
 	// map_group_incarnations has the incarnation of each node that is a member in the sender's replica of the site map group.
 	MapGroupIncarnations map[uint32]uint64 `protobuf:"bytes,20,rep,name=map_group_incarnations,json=mapGroupIncarnations,proto3" json:"map_group_incarnations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// format is that of Message.
-	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
+	// rack is that of the sender in its own cluster file.
+	Rack          string `protobuf:"bytes,60,opt,name=rack,proto3" json:"rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +845,13 @@ func (x *SiteUpdate) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *SiteUpdate) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
 }
 
 // SiteAdmission is what the running nodes of a site know about the age of its disks. It is never
@@ -1312,7 +1374,7 @@ func (*HistoryCommand_RecordReport) isHistoryCommand_Kind() {}
 
 func (*HistoryCommand_RecordObjections) isHistoryCommand_Kind() {}
 
-// ReadyLearner states that the sender holds the state of a group, or all extents of that shard.
+// ReadyLearner states that the sender holds the state of a group, or with is_extent_set all extents of the extent group with that number.
 type ReadyLearner struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Group          uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1512,10 +1574,13 @@ const file_sitemap_proto_rawDesc = "" +
 	"\rremoved_sites\x18\b \x01(\aR\fremovedSites\x123\n" +
 	"\vextent_sets\x18\t \x03(\v2\x12.roamfs.ReplicaSetR\n" +
 	"extentSets\x12/\n" +
-	"\aformats\x18\xc8\x01 \x01(\v2\x14.roamfs.FormatStagesR\aformats\"O\n" +
+	"\aformats\x18\xc8\x01 \x01(\v2\x14.roamfs.FormatStagesR\aformats\"\xb3\x01\n" +
 	"\bSiteNode\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.roamfs.SiteNodeStateR\x05state\"\xa3\x01\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.roamfs.SiteNodeStateR\x05state\x12\x12\n" +
+	"\x04rack\x18\x03 \x01(\tR\x04rack\x12'\n" +
+	"\x0fconfigured_rack\x18\x04 \x01(\tR\x0econfiguredRack\x12%\n" +
+	"\x0ecapacity_bytes\x18\x05 \x01(\x04R\rcapacityBytes\"\xb7\x01\n" +
 	"\tAddedNode\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1b\n" +
 	"\tsite_name\x18\x02 \x01(\tR\bsiteName\x12\x16\n" +
@@ -1523,7 +1588,8 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vwan_address\x18\x06 \x01(\tR\n" +
-	"wanAddress\"\xe2\x01\n" +
+	"wanAddress\x12\x12\n" +
+	"\x04rack\x18< \x01(\tR\x04rack\"\xe2\x01\n" +
 	"\n" +
 	"ReplicaSet\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\rR\x06voters\x12\x18\n" +
@@ -1531,7 +1597,7 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x0ereplaced_voter\x18\x03 \x01(\rR\rreplacedVoter\x12'\n" +
 	"\x0flearner_version\x18\x04 \x01(\x04R\x0elearnerVersion\x12'\n" +
 	"\x0funcopied_voters\x18\x05 \x03(\rR\x0euncopiedVoters\x12)\n" +
-	"\x10uncopied_version\x18\x06 \x01(\x04R\x0funcopiedVersion\"\x8d\x02\n" +
+	"\x10uncopied_version\x18\x06 \x01(\x04R\x0funcopiedVersion\"\xc6\x02\n" +
 	"\x10MembershipChange\x122\n" +
 	"\vadded_nodes\x18\x01 \x03(\v2\x11.roamfs.AddedNodeR\n" +
 	"addedNodes\x12!\n" +
@@ -1539,7 +1605,9 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x10reactivated_node\x18\x03 \x01(\rR\x0freactivatedNode\x12!\n" +
 	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\x12#\n" +
 	"\rremoved_sites\x18\x05 \x01(\aR\fremovedSites\x12/\n" +
-	"\aformats\x18\xc8\x01 \x01(\v2\x14.roamfs.FormatStagesR\aformats\"\x96\a\n" +
+	"\aformats\x18\xc8\x01 \x01(\v2\x14.roamfs.FormatStagesR\aformats\x12#\n" +
+	"\rlabelled_node\x18< \x01(\rR\flabelledNode\x12\x12\n" +
+	"\x04rack\x18= \x01(\tR\x04rack\"\xaa\a\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
@@ -1568,7 +1636,8 @@ const file_sitemap_proto_rawDesc = "" +
 	"is_serving\x18\x12 \x01(\bR\tisServing\x12-\n" +
 	"\x12confirmation_times\x18\x13 \x03(\x03R\x11confirmationTimes\x12b\n" +
 	"\x16map_group_incarnations\x18\x14 \x03(\v2,.roamfs.SiteUpdate.MapGroupIncarnationsEntryR\x14mapGroupIncarnations\x12\x17\n" +
-	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x1aG\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12\x12\n" +
+	"\x04rack\x18< \x01(\tR\x04rack\x1aG\n" +
 	"\x19MapGroupIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\f\x10\rJ\x04\b\x0e\x10\x0f\"\xd8\x01\n" +

@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
-	// maxCursorCount limits the shards of one list_logs request.
+	// maxCursorCount limits the groups of one list_logs request.
 	maxCursorCount = 64
 	// catchUpRetryInterval separates the attempts of CatchUp.
 	catchUpRetryInterval = 250 * time.Millisecond
@@ -23,26 +24,26 @@ const (
 	indexCallTimeout = 10 * time.Second
 )
 
-// pollSiblings starts to copy the extents that other members of this node's shards have logged since the last poll.
+// pollSiblings starts to copy the extents that other members of this node's groups have logged since the last poll.
 // No sibling waits for another. Without new entries it costs one request per sibling and no disk write.
 func (service *Service) pollSiblings(ctx context.Context) error {
-	shardsByNode := map[uint32][]uint32{}
-	for shard := range service.config.ShardCount {
-		if set := service.config.Shards.GetReplicas(shard); extentrpc.IsMember(set, service.config.Node) {
+	groupsByNode := map[uint32][]uint32{}
+	for group := range service.listGroups() {
+		if set := service.config.Shards.GetReplicas(group); extentrpc.IsMember(set, service.config.Node) {
 			for _, node := range extentrpc.ListMembers(set) {
-				shardsByNode[node] = append(shardsByNode[node], shard)
+				groupsByNode[node] = append(groupsByNode[node], group)
 			}
 		}
 	}
-	delete(shardsByNode, service.config.Node)
-	for node, shards := range shardsByNode {
+	delete(groupsByNode, service.config.Node)
+	for node, groups := range groupsByNode {
 		if service.polls[node] == nil {
 			service.polls[node] = new(siblingPoll)
 		}
 		if poll := service.polls[node]; !poll.isRunning.Swap(true) {
 			service.workers.Go(func() {
 				defer poll.isRunning.Store(false)
-				poll.wasFailing = service.logTaskError("anti-entropy", service.pollSibling(ctx, node, shards), poll.wasFailing)
+				poll.wasFailing = service.logTaskError("anti-entropy", service.pollSibling(ctx, node, groups), poll.wasFailing)
 			})
 		}
 	}
@@ -55,30 +56,30 @@ type siblingPoll struct {
 	wasFailing bool
 }
 
-// pollSibling includes the recent entries once after a learner has been added, so that copyShard can do without the sibling.
-func (service *Service) pollSibling(ctx context.Context, node uint32, shards []uint32) (err error) {
-	for shards := range slices.Chunk(shards, maxCursorCount) {
-		includeRecent := slices.ContainsFunc(shards, func(shard uint32) bool {
-			log, set := siblingLog{shard, node}, service.config.Shards.GetReplicas(shard)
+// pollSibling includes the recent entries once after a learner has been added, so that copyGroup can do without the sibling.
+func (service *Service) pollSibling(ctx context.Context, node uint32, groups []uint32) (err error) {
+	for groups := range slices.Chunk(groups, maxCursorCount) {
+		includeRecent := slices.ContainsFunc(groups, func(group uint32) bool {
+			log, set := siblingLog{group, node}, service.config.Shards.GetReplicas(group)
 			return slices.Contains(set.Voters, node) && service.lag.getCopiedVersion(log) < set.LearnerVersion
 		})
-		err = errors.Join(err, service.copyLogs(ctx, node, shards, includeRecent, func(*pb.ExtentLogPage) error { return nil }))
+		err = errors.Join(err, service.copyLogs(ctx, node, groups, includeRecent, func(*pb.ExtentLogPage) error { return nil }))
 	}
 	return err
 }
 
 // CatchUp returns nil once this node, a learner or a voter that lost its disk, has every extent that
-// was durable in shard when the voters learnt of it. It retries until then, or until ctx ends.
+// was durable in group when the voters learnt of it. It retries until then, or until ctx ends.
 // An extent that is damaged on all reachable voters does not block it, and stays queued for repair.
-func (service *Service) CatchUp(ctx context.Context, shard uint32) error {
+func (service *Service) CatchUp(ctx context.Context, group uint32) error {
 	return service.runUnlessClosed(ctx, func(ctx context.Context) error {
 		for {
-			err := service.copyShard(ctx, shard)
+			err := service.copyGroup(ctx, group)
 			if err == nil {
 				return nil
 			}
 			if clock.SleepFor(ctx, catchUpRetryInterval) != nil {
-				return fmt.Errorf("catch up with the extents of shard %d: %w; last attempt: %w", shard, ctx.Err(), err)
+				return fmt.Errorf("catch up with extent group %d: %w; last attempt: %w", group, ctx.Err(), err)
 			}
 		}
 	})
@@ -94,7 +95,7 @@ func (service *Service) StoreCatchUps(catchUps *pb.ExtentCatchUps) error {
 	return service.store.SetCatchUps(catchUps)
 }
 
-// copyShard copies the logs of the other voters. A majority that has caught up intersects every write
+// copyGroup copies the logs of the other voters. A majority that has caught up intersects every write
 // quorum. If fewer have, the logs of all voters together still have each extent that any voter has.
 //
 // A learner also counts a voter whose log another has copied since the first knew of the learner. The earlier
@@ -102,8 +103,8 @@ func (service *Service) StoreCatchUps(catchUps *pb.ExtentCatchUps) error {
 // reached this learner or that other voter.
 //
 // The logs of uncopied voters are not needed if another voter has caught up, because those nodes put their extents themselves.
-func (service *Service) copyShard(ctx context.Context, shard uint32) error {
-	set := service.config.Shards.GetReplicas(shard)
+func (service *Service) copyGroup(ctx context.Context, group uint32) error {
+	set := service.config.Shards.GetReplicas(group)
 	if !extentrpc.IsMember(set, service.config.Node) {
 		return fmt.Errorf("node %d is no replica in site map version %d", service.config.Node, set.Version)
 	}
@@ -114,7 +115,7 @@ func (service *Service) copyShard(ctx context.Context, shard uint32) error {
 			continue
 		}
 		isCaughtUp, copiedVersions := true, map[uint32]uint64(nil)
-		err := service.copyLogs(ctx, node, []uint32{shard}, true, func(page *pb.ExtentLogPage) error {
+		err := service.copyLogs(ctx, node, []uint32{group}, true, func(page *pb.ExtentLogPage) error {
 			if page.MapVersion < set.Version {
 				return fmt.Errorf("node %d has site map version %d, not yet %d", node, page.MapVersion, set.Version)
 			}
@@ -135,7 +136,7 @@ func (service *Service) copyShard(ctx context.Context, shard uint32) error {
 		}
 	}
 	// A node with an empty or outdated disk may have read the logs of former voters.
-	if current := service.config.Shards.GetReplicas(shard); current.Version < newestVersion || !extentrpc.HasSameRoles(current, set) {
+	if current := service.config.Shards.GetReplicas(group); current.Version < newestVersion || !extentrpc.HasSameRoles(current, set) {
 		return fmt.Errorf("the extent set of site map version %d may be outdated in version %d", set.Version, max(newestVersion, current.Version))
 	}
 	if extentrpc.IsMajority(set.Voters, func(node uint32) bool { return isCovered[node] }) {
@@ -147,22 +148,21 @@ func (service *Service) copyShard(ctx context.Context, shard uint32) error {
 	return errors.Join(failures...)
 }
 
-// copyLogs copies the logs of shards at node to their ends.
-func (service *Service) copyLogs(ctx context.Context, node uint32, shards []uint32, includeRecent bool, checkPage func(*pb.ExtentLogPage) error) (err error) {
-	for len(shards) > 0 {
+// copyLogs copies the logs of groups at node to their ends.
+func (service *Service) copyLogs(ctx context.Context, node uint32, groups []uint32, includeRecent bool, checkPage func(*pb.ExtentLogPage) error) (err error) {
+	for len(groups) > 0 {
 		var pageErr error
-		shards, pageErr = service.copyLogPages(ctx, node, shards, includeRecent, checkPage)
+		groups, pageErr = service.copyLogPages(ctx, node, groups, includeRecent, checkPage)
 		err = cmp.Or(err, pageErr)
 	}
 	return err
 }
 
-// copyLogPages copies one page of each log, and returns the shards that have more and have not failed.
-func (service *Service) copyLogPages(ctx context.Context, node uint32, shards []uint32, includeRecent bool, checkPage func(*pb.ExtentLogPage) error) (remaining []uint32, err error) {
-	service.cursorMutex.RLock()
-	defer service.cursorMutex.RUnlock()
+// copyLogPages copies one page of each log, and returns the groups that have more and have not failed.
+func (service *Service) copyLogPages(ctx context.Context, node uint32, groups []uint32, includeRecent bool, checkPage func(*pb.ExtentLogPage) error) (remaining []uint32, err error) {
+	dropCounts := service.drops.getDropCounts(groups)
 	list := &pb.ExtentListLogs{IncludeRecent: includeRecent}
-	if list.Cursors, err = service.loadCursors(node, shards); err != nil {
+	if list.Cursors, err = service.loadCursors(node, groups); err != nil {
 		return nil, err
 	}
 	received, err := service.callIndex(ctx, node, &pb.ExtentRequest{Kind: &pb.ExtentRequest_ListLogs{ListLogs: list}})
@@ -173,49 +173,51 @@ func (service *Service) copyLogPages(ctx context.Context, node uint32, shards []
 	for index, page := range received.Pages {
 		err := checkPage(page)
 		if err == nil {
-			err = service.copyLogPage(ctx, node, list.Cursors[index], page)
+			err = service.copyLogPage(ctx, node, list.Cursors[index], page, dropCounts[index])
 		}
 		switch {
 		case err != nil:
 		case page.HasMore:
-			remaining = append(remaining, shards[index])
+			remaining = append(remaining, groups[index])
 		default:
-			service.lag.recordCopy(siblingLog{shards[index], node}, page)
+			service.lag.recordCopy(siblingLog{groups[index], node}, page)
 		}
 		failures = append(failures, err)
 	}
 	return remaining, errors.Join(failures...)
 }
 
-func (service *Service) loadCursors(node uint32, shards []uint32) (cursors []*pb.ExtentLogCursor, err error) {
-	cursors = make([]*pb.ExtentLogCursor, len(shards))
-	for index, shard := range shards {
-		if cursors[index], err = service.store.GetCursor(shard, node); err != nil {
+func (service *Service) loadCursors(node uint32, groups []uint32) (cursors []*pb.ExtentLogCursor, err error) {
+	cursors = make([]*pb.ExtentLogCursor, len(groups))
+	for index, group := range groups {
+		if cursors[index], err = service.store.GetCursor(group, node); err != nil {
 			return nil, err
 		}
 	}
 	return cursors, nil
 }
 
-// callIndex sends a request that node answers from its index. The caller may hold cursorMutex, so the wait is limited.
+// callIndex sends a request that node answers from its index. The wait is limited, because other work follows it.
 func (service *Service) callIndex(ctx context.Context, node uint32, request *pb.ExtentRequest) (extentrpc.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, indexCallTimeout)
 	defer cancel()
 	return service.client.CallNode(ctx, node, extentrpc.LaneWrite, request, extentrpc.EncodeMessage(request, nil))
 }
 
-func (service *Service) copyLogPage(ctx context.Context, node uint32, previous *pb.ExtentLogCursor, page *pb.ExtentLogPage) error {
+func (service *Service) copyLogPage(ctx context.Context, node uint32, previous *pb.ExtentLogCursor, page *pb.ExtentLogPage, dropCount uint64) error {
 	if err := extentrpc.ValidateClaims(page.Claims); err != nil {
 		return err
 	}
 	if err := service.restoreMissingReplicas(ctx, page.Claims); err != nil {
 		return err
 	}
-	next := &pb.ExtentLogCursor{Shard: previous.Shard, Incarnation: page.Cursor.GetIncarnation(), Sequence: page.Cursor.GetSequence()}
-	if next.Incarnation == previous.Incarnation && next.Sequence == previous.Sequence {
-		return nil
-	}
-	return service.store.SetCursor(node, next)
+	next := &pb.ExtentLogCursor{Group: previous.Group, Incarnation: page.Cursor.GetIncarnation(), Sequence: page.Cursor.GetSequence()}
+	return service.drops.runUnlessDropped(next.Group, dropCount, func() error {
+		if next.Incarnation == previous.Incarnation && next.Sequence == previous.Sequence {
+			return nil
+		}
+		return service.store.SetCursor(node, next)
+	})
 }
 
 func (service *Service) handleListLogs(list *pb.ExtentListLogs) (extentrpc.Response, error) {
@@ -228,16 +230,16 @@ func (service *Service) handleListLogs(list *pb.ExtentListLogs) (extentrpc.Respo
 	}
 	result := &pb.ExtentResponse{}
 	for _, cursor := range list.GetCursors() {
-		if cursor.Shard >= service.config.ShardCount {
-			return extentrpc.Response{}, fmt.Errorf("%w: shard %d is not below the shard count %d", extentrpc.ErrInvalid, cursor.Shard, service.config.ShardCount)
+		if !block.IsGroupNumber(cursor.Group, service.config.ShardCount) {
+			return extentrpc.Response{}, fmt.Errorf("%w: %d is no extent group of %d shards", extentrpc.ErrInvalid, cursor.Group, service.config.ShardCount)
 		}
-		set, copiedVersions := service.config.Shards.GetReplicas(cursor.Shard), map[uint32]uint64{}
+		set, copiedVersions := service.config.Shards.GetReplicas(cursor.Group), map[uint32]uint64{}
 		for _, voter := range set.Voters {
-			if version := service.lag.getCopiedVersion(siblingLog{cursor.Shard, voter}); version > 0 && len(set.Learners) > 0 {
+			if version := service.lag.getCopiedVersion(siblingLog{cursor.Group, voter}); version > 0 && len(set.Learners) > 0 {
 				copiedVersions[voter] = version
 			}
 		}
-		isCaughtUp := list.IncludeRecent && service.isCaughtUpVoter(cursor.Shard)
+		isCaughtUp := list.IncludeRecent && service.isCaughtUpVoter(cursor.Group)
 		page, err := service.store.ListLog(cursor, minAge)
 		if err != nil {
 			return extentrpc.Response{}, err

@@ -117,7 +117,7 @@ func TestPutWithStaleMapReachesCurrentVoters(t *testing.T) {
 func TestPutIsRefusedIfMapChangesDuringWrite(t *testing.T) {
 	t.Parallel()
 	site := startCluster(t, 1, nil).sites[1]
-	err := site.getService(1).runForReplicaSet(0, site.shards.set.Load(), func() error {
+	err := site.getService(1).runForReplicaSet([]*pb.ExtentClaim{site.newExtent(1).claim}, site.shards.set.Load(), func() error {
 		site.setReplicas(&pb.ExtentReplicaSet{Version: 1, Voters: []uint32{1, 2, 3}, Learners: []uint32{4}})
 		return nil
 	})

@@ -3,8 +3,6 @@ package extent
 import (
 	"context"
 	"errors"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -12,7 +10,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
-	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
@@ -63,7 +60,7 @@ func (service *Service) finishAudit(audit *store.Audit, verdicts []pb.ExtentVerd
 }
 
 // sweepReplicas audits every replica once. It finds lost hints, extents that were never committed,
-// and extents of shards that the node has left.
+// and extents of groups that the node has left.
 func (service *Service) sweepReplicas(ctx context.Context) error {
 	return service.runSweep(ctx, store.ScanSweep, sweepClaimsPerSecond)
 }
@@ -96,55 +93,7 @@ func (service *Service) runSweep(ctx context.Context, scan store.Scan, claimsPer
 			return err
 		}
 		kept, err := service.auditReplicas(ctx, claims)
-		for shard, shardClaims := range extentrpc.GroupByShard(kept, service.config.ShardCount) {
-			if set := service.config.Shards.GetReplicas(shard); !extentrpc.IsMember(set, service.config.Node) {
-				unreplicated, dropErr := service.dropSurplusReplicas(ctx, shard, set, shardClaims)
-				err = errors.Join(err, dropErr, service.putReferencedReplicas(ctx, unreplicated))
-			}
-		}
-		return err
+		_, dropErr := service.dropSurplusClaims(ctx, kept)
+		return errors.Join(err, dropErr)
 	})
-}
-
-// dropSurplusReplicas frees the claims that every voter of set has, and returns those that none has. This node is not in set.
-func (service *Service) dropSurplusReplicas(ctx context.Context, shard uint32, set *pb.ExtentReplicaSet, claims []*pb.ExtentClaim) (unreplicated []*pb.ExtentClaim, err error) {
-	service.cursorMutex.Lock()
-	defer service.cursorMutex.Unlock()
-	if len(set.Voters) == 0 || extentrpc.IsMember(service.config.Shards.GetReplicas(shard), service.config.Node) {
-		return nil, nil
-	}
-	// If the node rejoins the shard, it must read the logs from their start.
-	if err := service.store.ResetCursors(shard); err != nil {
-		return nil, err
-	}
-	audit, err := service.store.BeginAudit(claims)
-	if err != nil {
-		return nil, err
-	}
-	verdicts := slices.Repeat([]pb.ExtentVerdict{pb.ExtentVerdict_EXTENT_VERDICT_FREE}, len(audit.Claims))
-	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Inspect{Inspect: &pb.ExtentBatch{Claims: audit.Claims}}, ReplicaSet: set}
-	mayBeReplicated := make([]bool, len(audit.Claims))
-	for _, node := range set.Voters {
-		received, err := service.callIndex(ctx, node, request)
-		for index := range verdicts {
-			mayBeReplicated[index] = mayBeReplicated[index] || err != nil || received.IsDurable[index]
-			if err != nil || !received.IsDurable[index] {
-				verdicts[index] = pb.ExtentVerdict_EXTENT_VERDICT_KEEP
-			}
-		}
-	}
-	_, err = service.finishAudit(audit, verdicts)
-	return selectClaims(audit.Claims, mayBeReplicated, false), err
-}
-
-// putReferencedReplicas gives the voters those claims that a file is known to need. This node has the last good replica
-// if it was replaced while the other node of a write quorum had a damaged one, or an empty disk.
-func (service *Service) putReferencedReplicas(ctx context.Context, claims []*pb.ExtentClaim) error {
-	var referenced []*pb.ExtentClaim
-	for index, verdict := range service.getVerdicts(ctx, claims) {
-		if verdict == pb.ExtentVerdict_EXTENT_VERDICT_KEEP {
-			referenced = append(referenced, claims[index])
-		}
-	}
-	return service.putMissingReplicas(ctx, referenced, new(atomic.Bool))
 }

@@ -123,7 +123,7 @@ func (service *Service) handlePut(put *pb.ExtentPut, request *pb.ExtentRequest) 
 	if err := run.Verify(extent, block.GetCoveringRange(0, extent.Length)); err != nil {
 		return err
 	}
-	return service.runForReplicaSet(service.getShard(extent), request.ReplicaSet, func() error {
+	return service.runForReplicaSet([]*pb.ExtentClaim{put.Claim}, request.ReplicaSet, func() error {
 		return service.storeReplica(put, run)
 	})
 }
@@ -138,8 +138,7 @@ func (service *Service) storeReplica(put *pb.ExtentPut, run block.Run) error {
 	defer release()
 	// Unknown fields would make the record header unbounded.
 	extent := &pb.Extent{Mount: claim.Extent.Mount, Sequence: claim.Extent.Sequence, Length: claim.Extent.Length, Site: claim.Extent.Site, Epoch: claim.Extent.Epoch}
-	shards := service.config.Shards
-	voters := extentrpc.MoveLast(extentrpc.OrderVoters(shards.GetReplicas(service.getShard(extent)), block.GetID(extent)), shards.IsDegraded)
+	voters := extentrpc.MoveLast(extentrpc.OrderVoters(service.client.GetReplicas(extent), block.GetID(extent)), service.config.Shards.IsDegraded)
 	options := store.PutOptions{IsBackground: extentrpc.IsBackground(put.Class), IsSecondary: slices.Index(voters, service.config.Node) != 0}
 	if err := service.store.Put(&pb.ExtentClaim{Extent: extent, File: claim.File, Fence: claim.Fence}, run, options); err != nil {
 		return err
@@ -151,22 +150,31 @@ func (service *Service) storeReplica(put *pb.ExtentPut, run block.Run) error {
 
 // runForReplicaSet succeeds only if senderSet is not known to be outdated when operation has ended.
 // A learner may already have read this node's log if it is.
-func (service *Service) runForReplicaSet(shard uint32, senderSet *pb.ExtentReplicaSet, operation func() error) error {
-	if err := service.checkReplicaSet(shard, senderSet); err != nil {
+func (service *Service) runForReplicaSet(claims []*pb.ExtentClaim, senderSet *pb.ExtentReplicaSet, operation func() error) error {
+	if err := service.checkReplicaSet(claims, senderSet); err != nil {
 		return err
 	}
 	if err := operation(); err != nil {
 		return err
 	}
-	return service.checkReplicaSet(shard, senderSet)
+	return service.checkReplicaSet(claims, senderSet)
 }
 
-func (service *Service) checkReplicaSet(shard uint32, senderSet *pb.ExtentReplicaSet) error {
-	current := service.config.Shards.GetReplicas(shard)
-	if senderSet.GetVersion() > current.Version {
-		service.config.Shards.RequestRefresh()
-	} else if !extentrpc.HasSameRoles(senderSet, current) {
-		return &extentrpc.StaleMapError{Current: current}
+// checkReplicaSet compares senderSet, which is that of claims[0], with the current set of each claim that the sender counts in it.
+// Those differ if this node knows of a later split. The sender then repeats the request with the newer set of claims[0].
+func (service *Service) checkReplicaSet(claims []*pb.ExtentClaim, senderSet *pb.ExtentReplicaSet) error {
+	for _, claim := range claims {
+		current := service.client.GetReplicas(claim.Extent)
+		if senderSet.GetVersion() > current.Version {
+			service.config.Shards.RequestRefresh()
+			return nil
+		}
+		if !extentrpc.HasSameRoles(senderSet, current) && extentrpc.IsInSameGroup(claim.Extent, claims[0].Extent, service.config.ShardCount, senderSet) {
+			return &extentrpc.StaleMapError{Current: service.client.GetReplicas(claims[0].Extent)}
+		}
+		if current.SplitCount == senderSet.GetSplitCount() && claim == claims[0] {
+			return nil
+		}
 	}
 	return nil
 }
@@ -176,11 +184,11 @@ func (service *Service) handleBatch(batch *pb.ExtentBatch, senderSet *pb.ExtentR
 	if err := extentrpc.ValidateClaims(claims); err != nil {
 		return extentrpc.Response{}, err
 	}
-	if shardCount := len(extentrpc.GroupByShard(claims, service.config.ShardCount)); shardCount != 1 || len(claims) > extentrpc.MaxBatchLength {
+	if shardCount := len(extentrpc.GroupClaims(claims, service.config.ShardCount, 0)); shardCount != 1 || len(claims) > extentrpc.MaxBatchLength {
 		return extentrpc.Response{}, fmt.Errorf("%w: %d claims of %d shards are not 1 to %d claims of one shard", extentrpc.ErrInvalid, len(claims), shardCount, extentrpc.MaxBatchLength)
 	}
 	result := &pb.ExtentResponse{}
-	err := service.runForReplicaSet(service.getShard(claims[0].Extent), senderSet, func() (err error) {
+	err := service.runForReplicaSet(claims, senderSet, func() (err error) {
 		result.IsDurable, err = operation(claims)
 		return err
 	})
@@ -231,16 +239,16 @@ func (service *Service) countReplicaRead(run block.Run, err error) error {
 
 // readStoredCopy fills run from this node's disk. It returns ErrNotFound only as a caught-up voter.
 func (service *Service) readStoredCopy(extent *pb.Extent, run block.Run) error {
-	shard := service.getShard(extent)
+	group := service.getGroup(extent)
 	err := service.readReplica(extent, run)
 	if err == nil || service.readCache(extent, run) {
 		return nil
 	}
-	if errors.Is(err, extentrpc.ErrNotFound) && !service.isCaughtUpVoter(shard) {
-		return fmt.Errorf("extent %v is absent, but the node has not caught up with shard %d", block.GetID(extent), shard)
+	if errors.Is(err, extentrpc.ErrNotFound) && !service.isCaughtUpVoter(group) {
+		return fmt.Errorf("extent %v is absent, but the node has not caught up with extent group %d", block.GetID(extent), group)
 	}
-	if uncopied := service.config.Shards.GetReplicas(shard).UncopiedVoters; errors.Is(err, extentrpc.ErrNotFound) && len(uncopied) > 0 {
-		return fmt.Errorf("extent %v is absent, but the dead nodes %v of shard %d may have it", block.GetID(extent), uncopied, shard)
+	if uncopied := service.client.GetReplicas(extent).UncopiedVoters; errors.Is(err, extentrpc.ErrNotFound) && len(uncopied) > 0 {
+		return fmt.Errorf("extent %v is absent, but the dead nodes %v of extent group %d may have it", block.GetID(extent), uncopied, group)
 	}
 	return err
 }

@@ -84,9 +84,9 @@ func newHintRequest(claims []*pb.ExtentClaim) *pb.ExtentRequest {
 // distributeHints sends each claim to its replicas at this site.
 func (service *Service) distributeHints(ctx context.Context, claims []*pb.ExtentClaim) {
 	claimsByNode := map[uint32][]*pb.ExtentClaim{}
-	for shard, shardClaims := range extentrpc.GroupByShard(claims, service.config.ShardCount) {
-		for _, node := range extentrpc.ListMembers(service.config.Shards.GetReplicas(shard)) {
-			claimsByNode[node] = append(claimsByNode[node], shardClaims...)
+	for group, groupClaims := range service.client.GroupClaims(claims) {
+		for _, node := range extentrpc.ListMembers(service.config.Shards.GetReplicas(group)) {
+			claimsByNode[node] = append(claimsByNode[node], groupClaims...)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, fragment.RefusalTimeout)

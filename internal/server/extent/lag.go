@@ -12,19 +12,19 @@ import (
 )
 
 const (
-	// maxListedRepairCount bounds the part of the repair queue that ListCurrentShards reads.
+	// maxListedRepairCount bounds the part of the repair queue that ListCurrentGroups reads.
 	maxListedRepairCount = 4096
 	// arrivalPollInterval separates the checks for extents whose puts may be in flight.
 	arrivalPollInterval = 20 * time.Millisecond
 )
 
-// siblingLog is one node's log of one shard.
-type siblingLog struct{ shard, node uint32 }
+// siblingLog is one node's log of one group.
+type siblingLog struct{ group, node uint32 }
 
 // lagTracker holds the results of anti-entropy and repair that are not in the index.
 type lagTracker struct {
 	mutex sync.Mutex
-	// copiedVersions has ExtentLogPage.copied_versions of all shards.
+	// copiedVersions has ExtentLogPage.copied_versions of all groups.
 	copiedVersions map[siblingLog]uint64
 	// lostExtents has the queued extents of which no voter had a good copy.
 	lostExtents sync.Map
@@ -45,31 +45,31 @@ func (lag *lagTracker) getCopiedVersion(log siblingLog) uint64 {
 	return lag.copiedVersions[log]
 }
 
-// ListCurrentShards returns the shards for which this node is a voter with a good replica of each extent that another voter
-// had when the call began. It copies nothing, and waits for puts in flight. A shard that is not confirmed when ctx ends is omitted.
-func (service *Service) ListCurrentShards(ctx context.Context) (currentShards []uint32) {
-	shardsByNode, unconfirmedCounts := map[uint32][]uint32{}, map[uint32]int{}
-	for shard := range service.config.ShardCount {
-		if voters := service.config.Shards.GetReplicas(shard).Voters; slices.Contains(voters, service.config.Node) && service.config.IsCaughtUp(shard) {
-			unconfirmedCounts[shard] = len(voters)
+// ListCurrentGroups returns the groups for which this node is a voter with a good replica of each extent that another voter
+// had when the call began. It copies nothing, and waits for puts in flight. A group that is not confirmed when ctx ends is omitted.
+func (service *Service) ListCurrentGroups(ctx context.Context) (currentGroups []uint32) {
+	groupsByNode, unconfirmedCounts := map[uint32][]uint32{}, map[uint32]int{}
+	for group := range service.listGroups() {
+		if voters := service.config.Shards.GetReplicas(group).Voters; slices.Contains(voters, service.config.Node) && service.config.IsCaughtUp(group) {
+			unconfirmedCounts[group] = len(voters)
 			for _, node := range voters {
-				shardsByNode[node] = append(shardsByNode[node], shard)
+				groupsByNode[node] = append(groupsByNode[node], group)
 			}
 		}
 	}
 	var mutex sync.Mutex
-	confirmShard := func(shard uint32) {
+	confirmGroup := func(group uint32) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if unconfirmedCounts[shard]--; unconfirmedCounts[shard] == 0 {
-			currentShards = append(currentShards, shard)
+		if unconfirmedCounts[group]--; unconfirmedCounts[group] == 0 {
+			currentGroups = append(currentGroups, group)
 		}
 	}
-	// A stalled disk blocks this goroutine beyond the end of ctx. An error leaves its shards unconfirmed.
+	// A stalled disk blocks this goroutine beyond the end of ctx. An error leaves its groups unconfirmed.
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		_ = service.runUnlessClosed(ctx, func(ctx context.Context) error { return service.compareSiblings(ctx, shardsByNode, confirmShard) })
+		_ = service.runUnlessClosed(ctx, func(ctx context.Context) error { return service.compareSiblings(ctx, groupsByNode, confirmGroup) })
 	}()
 	select {
 	case <-done:
@@ -77,17 +77,17 @@ func (service *Service) ListCurrentShards(ctx context.Context) (currentShards []
 	}
 	mutex.Lock()
 	defer mutex.Unlock()
-	return slices.Sorted(slices.Values(currentShards))
+	return slices.Sorted(slices.Values(currentGroups))
 }
 
-// compareSiblings calls confirmShard once for each node and shard of shardsByNode of which this node lacks nothing.
-func (service *Service) compareSiblings(ctx context.Context, shardsByNode map[uint32][]uint32, confirmShard func(uint32)) (err error) {
+// compareSiblings calls confirmGroup once for each node and group of groupsByNode of which this node lacks nothing.
+func (service *Service) compareSiblings(ctx context.Context, groupsByNode map[uint32][]uint32, confirmGroup func(uint32)) (err error) {
 	cursorsByNode := map[uint32][]*pb.ExtentLogCursor{}
-	for node, shards := range shardsByNode {
+	for node, groups := range groupsByNode {
 		if node == service.config.Node {
 			continue
 		}
-		if cursorsByNode[node], err = service.loadCursors(node, shards); err != nil {
+		if cursorsByNode[node], err = service.loadCursors(node, groups); err != nil {
 			return err
 		}
 	}
@@ -99,69 +99,69 @@ func (service *Service) compareSiblings(ctx context.Context, shardsByNode map[ui
 	hasRepair := map[uint32]bool{}
 	for _, id := range queued {
 		if _, isLost := service.lag.lostExtents.Load(id); !isLost {
-			hasRepair[id.GetShard(service.config.ShardCount)] = true
+			hasRepair[service.getGroup(&pb.Extent{Mount: id.Mount, Sequence: id.Sequence})] = true
 		}
 	}
-	for _, shard := range shardsByNode[service.config.Node] {
-		if !hasRepair[shard] {
-			confirmShard(shard)
+	for _, group := range groupsByNode[service.config.Node] {
+		if !hasRepair[group] {
+			confirmGroup(group)
 		}
 	}
 	var comparisons sync.WaitGroup
 	for node, cursors := range cursorsByNode {
 		for cursors := range slices.Chunk(cursors, maxCursorCount) {
-			comparisons.Go(func() { _ = service.compareLogs(ctx, node, cursors, confirmShard) })
+			comparisons.Go(func() { _ = service.compareLogs(ctx, node, cursors, confirmGroup) })
 		}
 	}
 	comparisons.Wait()
 	return nil
 }
 
-// compareLogs reads the logs of node from cursors to their ends, and calls confirmShard for each once this node has its extents.
-func (service *Service) compareLogs(ctx context.Context, node uint32, cursors []*pb.ExtentLogCursor, confirmShard func(uint32)) error {
-	missingByShard := map[uint32][]*pb.ExtentClaim{}
-	for len(cursors) > 0 || len(missingByShard) > 0 {
+// compareLogs reads the logs of node from cursors to their ends, and calls confirmGroup for each once this node has its extents.
+func (service *Service) compareLogs(ctx context.Context, node uint32, cursors []*pb.ExtentLogCursor, confirmGroup func(uint32)) error {
+	missingByGroup := map[uint32][]*pb.ExtentClaim{}
+	for len(cursors) > 0 || len(missingByGroup) > 0 {
 		var err error
 		if len(cursors) > 0 {
-			cursors, err = service.addLogPages(ctx, node, cursors, missingByShard)
+			cursors, err = service.addLogPages(ctx, node, cursors, missingByGroup)
 		} else {
 			err = clock.SleepFor(ctx, arrivalPollInterval)
 		}
 		if err != nil {
 			return err
 		}
-		for shard, claims := range missingByShard {
+		for group, claims := range missingByGroup {
 			isDurable, err := service.findDurableReplicas(claims)
 			if err != nil {
 				return err
 			}
-			missingByShard[shard] = selectClaims(claims, isDurable, false)
-			if len(missingByShard[shard]) == 0 && !slices.ContainsFunc(cursors, func(cursor *pb.ExtentLogCursor) bool { return cursor.Shard == shard }) {
-				delete(missingByShard, shard)
-				confirmShard(shard)
+			missingByGroup[group] = selectClaims(claims, isDurable, false)
+			if len(missingByGroup[group]) == 0 && !slices.ContainsFunc(cursors, func(cursor *pb.ExtentLogCursor) bool { return cursor.Group == group }) {
+				delete(missingByGroup, group)
+				confirmGroup(group)
 			}
 		}
 	}
 	return nil
 }
 
-// addLogPages adds one page of each log to claimsByShard, and returns the cursors of the logs that have more. It removes a
-// shard whose log may be incomplete, because node is being rebuilt or has left the set.
+// addLogPages adds one page of each log to claimsByGroup, and returns the cursors of the logs that have more. It removes a
+// group whose log may be incomplete, because node is being rebuilt or has left the set.
 func (service *Service) addLogPages(
-	ctx context.Context, node uint32, cursors []*pb.ExtentLogCursor, claimsByShard map[uint32][]*pb.ExtentClaim,
+	ctx context.Context, node uint32, cursors []*pb.ExtentLogCursor, claimsByGroup map[uint32][]*pb.ExtentClaim,
 ) (remaining []*pb.ExtentLogCursor, err error) {
 	received, err := service.callIndex(ctx, node, &pb.ExtentRequest{Kind: &pb.ExtentRequest_ListLogs{ListLogs: &pb.ExtentListLogs{IncludeRecent: true, Cursors: cursors}}})
 	if err != nil {
 		return nil, err
 	}
 	for index, page := range received.Pages {
-		shard := cursors[index].Shard
+		group := cursors[index].Group
 		if !page.IsCaughtUp || extentrpc.ValidateClaims(page.Claims) != nil {
-			delete(claimsByShard, shard)
+			delete(claimsByGroup, group)
 			continue
 		}
-		if claimsByShard[shard] = append(claimsByShard[shard], page.Claims...); page.HasMore {
-			remaining = append(remaining, &pb.ExtentLogCursor{Shard: shard, Incarnation: page.Cursor.GetIncarnation(), Sequence: page.Cursor.GetSequence()})
+		if claimsByGroup[group] = append(claimsByGroup[group], page.Claims...); page.HasMore {
+			remaining = append(remaining, &pb.ExtentLogCursor{Group: group, Incarnation: page.Cursor.GetIncarnation(), Sequence: page.Cursor.GetSequence()})
 		}
 	}
 	return remaining, nil

@@ -15,7 +15,7 @@ func (node *testNode) isLagging(extent testExtent) bool {
 	service := node.service.Load()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	return !slices.Contains(service.ListCurrentShards(ctx), service.getShard(extent.claim.Extent))
+	return !slices.Contains(service.ListCurrentGroups(ctx), service.getGroup(extent.claim.Extent))
 }
 
 func (node *testNode) pollNodes(siblings ...uint32) (err error) {
@@ -88,7 +88,7 @@ func TestCorruptExtentDoesNotBlockCatchUp(t *testing.T) {
 	node.wipeDisk()
 	service := node.service.Load()
 	for shard := range uint32(testShardCount) {
-		requireError(t, service.copyShard(t.Context(), shard), nil)
+		requireError(t, service.copyGroup(t.Context(), shard), nil)
 	}
 	requireEqual(t, "has the other extents", node.hasReplicas(extents[1:]...), true)
 	node.hasLostDisk.Store(false)
@@ -157,13 +157,13 @@ func TestLearnerCatchesUpFromOneVoterThatHasCopiedAnother(t *testing.T) {
 	site.nodes[1].stopService()
 	site.setReplicas(&pb.ExtentReplicaSet{Version: 2, LearnerVersion: 2, Voters: []uint32{1, 2, 3}, Learners: []uint32{4}})
 	learner := site.getService(4)
-	shard := learner.getShard(extent.claim.Extent)
+	shard := learner.getGroup(extent.claim.Extent)
 
 	site.nodes[2].stopService()
-	requireEqual(t, "catches up by a copy from before its assignment", learner.copyShard(t.Context(), shard) == nil, false)
+	requireEqual(t, "catches up by a copy from before its assignment", learner.copyGroup(t.Context(), shard) == nil, false)
 	site.nodes[2].startService()
 	requireError(t, site.nodes[3].pollNodes(2), nil)
 	site.nodes[2].stopService()
-	requireError(t, learner.copyShard(t.Context(), shard), nil)
+	requireError(t, learner.copyGroup(t.Context(), shard), nil)
 	requireEqual(t, "the learner has the extent", site.nodes[4].hasReplicas(extent), true)
 }

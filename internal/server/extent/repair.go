@@ -142,7 +142,7 @@ func (service *Service) repairQueuedReplicas(ctx context.Context) error {
 func (service *Service) repairReplica(ctx context.Context, claim *pb.ExtentClaim, verdict pb.ExtentVerdict) error {
 	id, extent := block.GetID(claim.Extent), claim.Extent.CloneVT()
 	extent.Site = service.config.Site
-	if !store.IsRelease(verdict) && extentrpc.IsMember(service.config.Shards.GetReplicas(service.getShard(extent)), service.config.Node) {
+	if !store.IsRelease(verdict) && extentrpc.IsMember(service.client.GetReplicas(extent), service.config.Node) {
 		err := service.restoreReplica(claim, func(run block.Run) error {
 			return service.readEachBlock(ctx, extent, run, pb.Class_CLASS_MIGRATION, new(atomic.Int64))
 		})

@@ -33,7 +33,7 @@ func TestAntiEntropyDoesNotRestoreFreedExtent(t *testing.T) {
 	extent, service := site.putExtent(100), site.getService(1)
 	site.setVerdict(verdictFree)
 	_, err := service.auditReplicas(t.Context(), []*pb.ExtentClaim{extent.claim})
-	requireError(t, errors.Join(err, service.CatchUp(t.Context(), service.getShard(extent.claim.Extent))), nil)
+	requireError(t, errors.Join(err, service.CatchUp(t.Context(), service.getGroup(extent.claim.Extent))), nil)
 	requireEqual(t, "replica count", site.nodes[1].getStatus().ReplicaCount, 0)
 }
 
@@ -84,10 +84,10 @@ func TestTwoWipedVotersCatchUpOnlyTogetherWithTheThird(t *testing.T) {
 	site.nodes[2].wipeDisk()
 	site.nodes[3].stopService()
 	service := site.getService(1)
-	shard := service.getShard(extent.claim.Extent)
-	requireEqual(t, "catches up without node 3", service.copyShard(t.Context(), shard) == nil, false)
+	shard := service.getGroup(extent.claim.Extent)
+	requireEqual(t, "catches up without node 3", service.copyGroup(t.Context(), shard) == nil, false)
 	site.nodes[3].startService()
-	requireError(t, service.copyShard(t.Context(), shard), nil)
+	requireError(t, service.copyGroup(t.Context(), shard), nil)
 	requireEqual(t, "node 1 has the extent", site.nodes[1].hasReplicas(extent), true)
 }
 
@@ -97,14 +97,14 @@ func TestNodeWithOutdatedMapDoesNotCatchUp(t *testing.T) {
 	outdated := site.shards.set.Load()
 	site.setReplicas(&pb.ExtentReplicaSet{Version: 1, Voters: []uint32{1, 2, 4}})
 	site.nodes[1].shards.set.Store(outdated)
-	requireEqual(t, "catches up from former voters", site.getService(1).copyShard(t.Context(), 0) == nil, false)
+	requireEqual(t, "catches up from former voters", site.getService(1).copyGroup(t.Context(), 0) == nil, false)
 }
 
 func TestReplacedNodeDropsOnlyWhatAllVotersHave(t *testing.T) {
 	t.Parallel()
 	site := startCluster(t, 1, nil).sites[1]
 	extent, service := site.putExtent(100), site.getService(1)
-	shard := service.getShard(extent.claim.Extent)
+	shard := service.getGroup(extent.claim.Extent)
 	requireError(t, service.CatchUp(t.Context(), shard), nil)
 	site.setReplicas(&pb.ExtentReplicaSet{Version: 1, Voters: []uint32{2, 3, 4}})
 	requireError(t, service.sweepReplicas(t.Context()), nil)

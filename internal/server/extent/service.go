@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/base/diskio"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/cache"
@@ -43,9 +45,9 @@ type ServiceConfig struct {
 	LAN     extentclient.LAN
 	Gateway Gateway
 	Auditor Auditor
-	// IsCaughtUp reports whether this node is a voter of shard that has kept its disk since it was
+	// IsCaughtUp reports whether this node is a voter of the extent group that has kept its disk since it was
 	// founded or since CatchUp.
-	IsCaughtUp func(shard uint32) bool
+	IsCaughtUp func(group uint32) bool
 	// CapacityBytes limits replicas plus cache. 0 means the size of the file system.
 	CapacityBytes int64
 	// CacheBytes limits cached and demoted extents. 0 means a tenth of the capacity.
@@ -109,9 +111,7 @@ type Service struct {
 	saveBytes, moveBytes, repairBytes *semaphore.Weighted
 
 	restores singleflight.Group
-	// cursorMutex is held for reading from a log cursor's load to its update, and for writing while
-	// replicas that cursors have passed are dropped.
-	cursorMutex sync.RWMutex
+	drops    dropTracker
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -128,6 +128,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	service := &Service{
 		config:      config,
 		lag:         lagTracker{copiedVersions: map[siblingLog]uint64{}},
+		drops:       dropTracker{dropCounts: map[uint32]uint64{}, shardDrops: map[uint32]*shardDrop{}},
 		polls:       map[uint32]*siblingPoll{},
 		saveBytes:   semaphore.NewWeighted(maxStageBytes),
 		moveBytes:   semaphore.NewWeighted(maxStageBytes),
@@ -145,6 +146,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	service.startTask("hinted audit", config.Intervals.Maintenance, service.auditHints)
 	service.startTask("anti-entropy", config.Intervals.AntiEntropy, service.pollSiblings)
 	service.startTask("repair", config.Intervals.AntiEntropy, service.repairQueuedReplicas)
+	service.startTask("drop of left extent groups", config.Intervals.AntiEntropy, service.dropLeftGroups)
 	service.startTask("sweep", config.Intervals.Sweep, service.sweepReplicas)
 	service.startTask("sweep for space", config.Intervals.Maintenance, service.sweepForSpace)
 	service.startTask("scrub", config.Intervals.Scrub, service.scrubReplicas)
@@ -216,11 +218,17 @@ func (service *Service) maintainStorage(context.Context) error {
 	return errors.Join(service.store.Checkpoint(), service.cache.Checkpoint(), service.space.enforceLimits())
 }
 
-func (service *Service) getShard(extent *pb.Extent) uint32 {
-	return extentrpc.GetShard(extent, service.config.ShardCount)
+// getGroup returns the number of the current extent group of extent.
+func (service *Service) getGroup(extent *pb.Extent) uint32 {
+	return extentrpc.GetGroup(extent, service.config.ShardCount, service.client.GetSplitCount())
 }
 
-// isCaughtUpVoter reports whether this node has, or will be repaired to have, each durable extent of shard.
-func (service *Service) isCaughtUpVoter(shard uint32) bool {
-	return extentrpc.IsMember(service.config.Shards.GetReplicas(shard), service.config.Node) && service.config.IsCaughtUp(shard)
+// listGroups yields the numbers of the site's current extent groups.
+func (service *Service) listGroups() iter.Seq[uint32] {
+	return block.ListGroupNumbers(service.config.ShardCount<<service.client.GetSplitCount(), service.config.ShardCount)
+}
+
+// isCaughtUpVoter reports whether this node has, or will be repaired to have, each durable extent of group.
+func (service *Service) isCaughtUpVoter(group uint32) bool {
+	return extentrpc.IsMember(service.config.Shards.GetReplicas(group), service.config.Node) && service.config.IsCaughtUp(group)
 }

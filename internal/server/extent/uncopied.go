@@ -12,13 +12,13 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
-// PutReplicas makes each extent of shard that this node has, and that the site still needs, durable on a write quorum. It is
+// PutReplicas makes each extent of group that this node has, and that the site still needs, durable on a write quorum. It is
 // for an uncopied voter, whose log no other voter reads. hasDamage means that it has skipped a damaged replica.
-func (service *Service) PutReplicas(ctx context.Context, shard uint32) (hasDamage bool, err error) {
+func (service *Service) PutReplicas(ctx context.Context, group uint32) (hasDamage bool, err error) {
 	var isDamaged atomic.Bool
 	err = service.runUnlessClosed(ctx, func(ctx context.Context) error {
 		isVisited := map[block.ID]bool{} // A touch moves its entry to the end of the log.
-		for cursor := (&pb.ExtentLogCursor{Shard: shard}); ; {
+		for cursor := (&pb.ExtentLogCursor{Group: group}); ; {
 			page, err := service.store.ListLog(cursor, 0)
 			if err != nil {
 				return err

@@ -59,6 +59,8 @@ type Report struct {
 	SealedTrees int `json:"sealed_trees"`
 	// IncompleteFiles counts the files with extents that only a removed site had. It is not damage.
 	IncompleteFiles int `json:"incomplete_files"`
+	// RackViolations describes the replicas that share a rack although the site has another. They are not damage.
+	RackViolations []string `json:"rack_violations,omitempty"`
 	// Repair is present after a repair.
 	Repair *RepairReport `json:"repair,omitempty"`
 	// Unreachable names what could not be audited.
@@ -168,6 +170,9 @@ func (audit *audit) checkSites() {
 			for shard := range audit.client.GetConfig().ShardCount {
 				audit.isUnreachable[siteShard{site.Number, shard}] = true
 			}
+		}
+		for _, violation := range site.RackViolations {
+			audit.report.RackViolations = append(audit.report.RackViolations, fmt.Sprintf("%s: %v", site.Name, violation))
 		}
 		for _, shard := range site.UnderReplicatedShards {
 			audit.addFinding(&finding{kind: underReplicated, subject: fmt.Sprintf("shard %d at %s", shard, site.Name), detail: "has a replica that is silent or behind"})

@@ -337,6 +337,7 @@ func (announcer *announcer) sendUpdates() {
 	nodeUpdate.VerifiedRunId, nodeUpdate.IsServing, nodeUpdate.DiskState = role.verifiedRunID, role.isServing, role.diskState
 	nodeUpdate.ConfirmationTimes, nodeUpdate.MapGroupIncarnations = node.admission.listConfirmationTimes(), node.getMapGroupIncarnations()
 	nodeUpdate.ReadyLearners, nodeUpdate.Capacity = node.learners.listReady(), node.getCapacity()
+	nodeUpdate.Rack = node.getConfiguredRack()
 	// Version 0 is never sent, and makes the peers send their maps.
 	nodeMap, mountMap := &pb.SiteMap{}, &pb.SiteMap{}
 	if role.sharesMap {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
@@ -29,9 +28,9 @@ func (environment *leaderEnvironment) CountUnderReplicated(claims []*pb.ExtentCl
 // checkVoterSpace fails with ENOSPC if an extent voter cannot store what it lacks of claims, which have byteCount bytes.
 func (node *Node) checkVoterSpace(ctx context.Context, claims []*pb.ExtentClaim, byteCount uint64) error {
 	siteMap, claimsByVoter := node.watcher.GetMap(), map[uint32][]*pb.ExtentClaim{}
-	for shard, group := range extentrpc.GroupByShard(claims, uint32(len(siteMap.Shards))) {
-		for _, voter := range sitemap.GetExtentSet(siteMap, shard).Voters {
-			claimsByVoter[voter] = append(claimsByVoter[voter], group...)
+	for _, claim := range claims {
+		for _, voter := range sitemap.FindExtentSet(siteMap, claim.Extent).Voters {
+			claimsByVoter[voter] = append(claimsByVoter[voter], claim)
 		}
 	}
 	for voter, claims := range claimsByVoter {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
@@ -14,7 +15,7 @@ import (
 
 const catchUpRetryInterval = time.Second
 
-// catchUp is the copying of one shard's extents for one assignment.
+// catchUp is the copying of one extent group for one assignment.
 type catchUp struct {
 	// learnerVersion is 0 if the site map names this node as a voter, and it lost its disk.
 	learnerVersion uint64
@@ -22,7 +23,7 @@ type catchUp struct {
 	isCopied       atomic.Bool
 }
 
-// replicaPut is the putting of one shard's extents by an uncopied voter, for one pb.ReplicaSet.uncopied_version.
+// replicaPut is the putting of one extent group by an uncopied voter, for one pb.ReplicaSet.uncopied_version.
 type replicaPut struct {
 	version uint64
 	cancel  context.CancelFunc
@@ -38,7 +39,9 @@ type learners struct {
 	// hadSharedSets means that the site map at the node's start had no separate extent sets. A Raft
 	// voter then had its shard's extents.
 	hadSharedSets bool
-	// stored is the durable list of the shards whose extents the node has. It is nil until the first is written.
+	// initialMap is the site map at the node's start if that is version 0 and has extent sets of its own, and otherwise nil.
+	initialMap *pb.SiteMap
+	// stored is the durable list of the extent groups that the node has. It is nil until the first is written.
 	stored atomic.Pointer[pb.ExtentCatchUps]
 	// incarnation is that of the disk, or 0 while the peers have not confirmed it.
 	incarnation atomic.Uint64
@@ -50,6 +53,9 @@ type learners struct {
 
 func newLearners(node *Node) *learners {
 	created := &learners{node: node, hadSharedSets: len(node.watcher.GetMap().ExtentSets) == 0, catchUps: map[uint32]*catchUp{}, puts: map[uint32]*replicaPut{}}
+	if siteMap := node.watcher.GetMap(); siteMap.Version == 0 && !created.hadSharedSets {
+		created.initialMap = siteMap
+	}
 	created.ready.Store(new([]*pb.ReadyLearner))
 	return created
 }
@@ -60,22 +66,38 @@ func (learners *learners) loadCatchUps() error {
 	return err
 }
 
-// listCopiedShards returns the shards whose extents the current disk has copied at some time.
-func (learners *learners) listCopiedShards() []uint32 {
+// listCopiedGroups returns the extent groups that the current disk has copied at some time.
+func (learners *learners) listCopiedGroups() []uint32 {
 	if stored := learners.stored.Load(); stored.GetDiskIncarnation() == learners.incarnation.Load() {
-		return stored.GetShards()
+		return stored.GetGroups()
 	}
 	return nil
 }
 
-// isCaughtUp is extent.ServiceConfig.IsCaughtUp.
-func (learners *learners) isCaughtUp(shard uint32) bool {
-	return slices.Contains(learners.listCopiedShards(), shard) &&
-		slices.Contains(sitemap.GetExtentSet(learners.node.watcher.GetMap(), shard).GetVoters(), learners.node.number)
+// hasCopied reports whether listCopiedGroups has the extent group with this number, or one from which it was split.
+func (learners *learners) hasCopied(number uint32) bool {
+	shardCount, copied := learners.node.clusterFile.ShardCount, learners.listCopiedGroups()
+	for group := block.DecodeGroup(number, shardCount); group.Count >= shardCount; group.Count /= 2 {
+		group.Index %= group.Count
+		if slices.Contains(copied, group.Encode(shardCount)) {
+			return true
+		}
+	}
+	return false
 }
 
-func (learners *learners) listCaughtUpShards() []uint32 {
-	return slices.DeleteFunc(slices.Clone(learners.listCopiedShards()), func(shard uint32) bool { return !learners.isCaughtUp(shard) })
+// isCaughtUp is extent.ServiceConfig.IsCaughtUp.
+func (learners *learners) isCaughtUp(group uint32) bool {
+	return slices.Contains(sitemap.GetExtentSet(learners.node.watcher.GetMap(), group).GetVoters(), learners.node.number) && learners.hasCopied(group)
+}
+
+func (learners *learners) listCaughtUpGroups() (groups []uint32) {
+	for group := range sitemap.ListExtentSets(learners.node.watcher.GetMap()) {
+		if learners.isCaughtUp(group) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
 }
 
 // isReadyToVote is multiraft.Config.IsReadyToVote. A promotion before the first list is stored would
@@ -89,31 +111,43 @@ func (learners *learners) updateCatchUps(ctx context.Context, siteMap *pb.SiteMa
 	if !status.IsVerified {
 		status.Incarnation = 0
 	}
-	if learners.incarnation.Swap(status.Incarnation) != status.Incarnation {
-		for shard := range learners.catchUps {
-			learners.cancelCatchUp(shard)
+	isNewIncarnation := learners.incarnation.Swap(status.Incarnation) != status.Incarnation
+	isVoid := func(group uint32) bool {
+		set := sitemap.GetExtentSet(siteMap, group)
+		return isNewIncarnation || set == nil || !sitemap.HasReplica(set, learners.node.number)
+	}
+	for group := range learners.catchUps {
+		if isVoid(group) {
+			learners.cancelCatchUp(group)
 		}
-		for shard := range learners.puts {
-			learners.cancelPut(shard)
+	}
+	for group := range learners.puts {
+		if isVoid(group) {
+			learners.cancelPut(group)
 		}
 	}
 	var ready []*pb.ReadyLearner
 	if status.IsVerified {
-		if err := learners.storeCopiedShards(status); err != nil {
+		if err := learners.storeCopiedGroups(status); err != nil {
 			learners.node.logger.Warn("cannot record which extents the node has", "error", err)
 			return
 		}
 		ready = learners.listPromotedReplicas(siteMap, status)
-		for shard := range uint32(len(siteMap.Shards)) {
-			if version := learners.updateCatchUp(ctx, shard, sitemap.GetExtentSet(siteMap, shard)); version != 0 {
-				ready = append(ready, &pb.ReadyLearner{Group: shard, LearnerVersion: version, IsExtentSet: true})
+		for group, set := range sitemap.ListExtentSets(siteMap) {
+			if !sitemap.HasReplica(set, learners.node.number) {
+				continue
 			}
-			if report := learners.updatePut(ctx, shard, sitemap.GetExtentSet(siteMap, shard)); report != nil {
+			if version := learners.updateCatchUp(ctx, group, set); version != 0 {
+				ready = append(ready, &pb.ReadyLearner{Group: group, LearnerVersion: version, IsExtentSet: true})
+			}
+			if report := learners.updatePut(ctx, group, set); report != nil {
 				ready = append(ready, report)
 			}
 		}
 	}
-	learners.ready.Store(&ready)
+	if previous := learners.ready.Swap(&ready); len(ready) > len(*previous) {
+		learners.node.announcer.updateNode(learners.node.watcher.GetLeader(sitemap.MapGroup))
+	}
 }
 
 // listPromotedReplicas returns the groups in which the node votes, while siteMap has it as their learner.
@@ -126,23 +160,32 @@ func (learners *learners) listPromotedReplicas(siteMap *pb.SiteMap, status multi
 	return ready
 }
 
-// storeCopiedShards adds the finished catch-ups to the durable list.
-func (learners *learners) storeCopiedShards(status multiraft.Status) error {
+// storeCopiedGroups adds the finished catch-ups to the durable list.
+func (learners *learners) storeCopiedGroups(status multiraft.Status) error {
 	previous := learners.stored.Load()
-	next := &pb.ExtentCatchUps{DiskIncarnation: status.Incarnation, Shards: slices.Clone(learners.listCopiedShards())}
+	next := &pb.ExtentCatchUps{DiskIncarnation: status.Incarnation, Groups: slices.Clone(learners.listCopiedGroups())}
 	if previous == nil && learners.hadSharedSets {
 		for _, replica := range status.Groups {
 			if !replica.IsLearner && replica.Group != sitemap.MapGroup {
-				next.Shards = append(next.Shards, replica.Group)
+				next.Groups = append(next.Groups, replica.Group)
 			}
 		}
 	}
-	for shard, current := range learners.catchUps {
-		if current.isCopied.Load() && !slices.Contains(next.Shards, shard) {
-			next.Shards = append(next.Shards, shard)
+	// Before the first list, only a founder of the site votes. It has had its extent groups since they were empty.
+	isFounder := previous == nil && slices.ContainsFunc(status.Groups, func(replica multiraft.GroupStatus) bool { return !replica.IsLearner })
+	if isFounder && learners.initialMap != nil {
+		for group, set := range sitemap.ListExtentSets(learners.initialMap) {
+			if sitemap.HasReplica(set, learners.node.number) {
+				next.Groups = append(next.Groups, group)
+			}
 		}
 	}
-	if previous.GetDiskIncarnation() == next.DiskIncarnation && len(previous.GetShards()) == len(next.Shards) {
+	for group, current := range learners.catchUps {
+		if current.isCopied.Load() && !slices.Contains(next.Groups, group) {
+			next.Groups = append(next.Groups, group)
+		}
+	}
+	if previous.GetDiskIncarnation() == next.DiskIncarnation && len(previous.GetGroups()) == len(next.Groups) {
 		return nil
 	}
 	if err := learners.node.extents.StoreCatchUps(next); err != nil {
@@ -153,76 +196,76 @@ func (learners *learners) storeCopiedShards(status multiraft.Status) error {
 }
 
 // updateCatchUp returns the map version that made this node the learner of set, once it has all extents, and otherwise 0.
-func (learners *learners) updateCatchUp(ctx context.Context, shard uint32, set *pb.ReplicaSet) (readyVersion uint64) {
+func (learners *learners) updateCatchUp(ctx context.Context, group uint32, set *pb.ReplicaSet) (readyVersion uint64) {
 	var learnerVersion uint64
 	if set.Learner == learners.node.number {
 		learnerVersion = set.LearnerVersion
 	}
-	isRecorded := slices.Contains(learners.listCopiedShards(), shard)
+	isRecorded := learners.hasCopied(group)
 	// The record of an uncopied voter must tell whether it had all extents before the others did without it.
 	isJoining := learnerVersion != 0 || !isRecorded && slices.Contains(set.Voters, learners.node.number) && !slices.Contains(set.UncopiedVoters, learners.node.number)
-	if current := learners.catchUps[shard]; current != nil && (!isJoining || current.learnerVersion != learnerVersion) {
-		learners.cancelCatchUp(shard)
+	if current := learners.catchUps[group]; current != nil && (!isJoining || current.learnerVersion != learnerVersion) {
+		learners.cancelCatchUp(group)
 	}
 	if !isJoining {
 		return 0
 	}
-	if learners.catchUps[shard] == nil {
+	if learners.catchUps[group] == nil {
 		ctx, cancel := context.WithCancel(ctx)
 		started := &catchUp{learnerVersion: learnerVersion, cancel: cancel}
-		learners.catchUps[shard] = started
-		learners.node.services.Go(func() { started.isCopied.Store(learners.copyExtents(ctx, shard)) })
+		learners.catchUps[group] = started
+		learners.node.services.Go(func() { started.isCopied.Store(learners.copyExtents(ctx, group)) })
 	}
-	if isRecorded && learners.catchUps[shard].isCopied.Load() {
+	if isRecorded && learners.catchUps[group].isCopied.Load() {
 		return learnerVersion
 	}
 	return 0
 }
 
-func (learners *learners) cancelCatchUp(shard uint32) {
-	learners.catchUps[shard].cancel()
-	delete(learners.catchUps, shard)
+func (learners *learners) cancelCatchUp(group uint32) {
+	learners.catchUps[group].cancel()
+	delete(learners.catchUps, group)
 }
 
 // updatePut returns the report of this node, once it is an uncopied voter of set and has put its extents, and otherwise nil.
-func (learners *learners) updatePut(ctx context.Context, shard uint32, set *pb.ReplicaSet) *pb.ReadyLearner {
+func (learners *learners) updatePut(ctx context.Context, group uint32, set *pb.ReplicaSet) *pb.ReadyLearner {
 	isUncopied := slices.Contains(set.UncopiedVoters, learners.node.number)
-	if current := learners.puts[shard]; current != nil && (!isUncopied || current.version != set.UncopiedVersion) {
-		learners.cancelPut(shard)
+	if current := learners.puts[group]; current != nil && (!isUncopied || current.version != set.UncopiedVersion) {
+		learners.cancelPut(group)
 	}
 	if !isUncopied {
 		return nil
 	}
-	if learners.puts[shard] == nil {
+	if learners.puts[group] == nil {
 		ctx, cancel := context.WithCancel(ctx)
-		started, isRecorded := &replicaPut{version: set.UncopiedVersion, cancel: cancel}, slices.Contains(learners.listCopiedShards(), shard)
-		learners.puts[shard] = started
+		started, isRecorded := &replicaPut{version: set.UncopiedVersion, cancel: cancel}, learners.hasCopied(group)
+		learners.puts[group] = started
 		learners.node.services.Go(func() {
 			for isEnded := false; !isEnded; isEnded = clock.SleepFor(ctx, catchUpRetryInterval) != nil {
-				hasDamage, err := learners.node.extents.PutReplicas(ctx, shard)
+				hasDamage, err := learners.node.extents.PutReplicas(ctx, group)
 				if err == nil {
-					started.report.Store(&pb.ReadyLearner{Group: shard, IsExtentSet: true, UncopiedVersion: started.version, HasAllExtents: isRecorded && !hasDamage})
+					started.report.Store(&pb.ReadyLearner{Group: group, IsExtentSet: true, UncopiedVersion: started.version, HasAllExtents: isRecorded && !hasDamage})
 					return
 				}
 				if ctx.Err() == nil {
-					learners.node.logger.Warn("cannot put the extents that only this node may have", "shard", shard, "error", err)
+					learners.node.logger.Warn("cannot put the extents that only this node may have", "extent_group", group, "error", err)
 				}
 			}
 		})
 	}
-	return learners.puts[shard].report.Load()
+	return learners.puts[group].report.Load()
 }
 
-func (learners *learners) cancelPut(shard uint32) {
-	learners.puts[shard].cancel()
-	delete(learners.puts, shard)
+func (learners *learners) cancelPut(group uint32) {
+	learners.puts[group].cancel()
+	delete(learners.puts, group)
 }
 
-// copyExtents retries until this node has every extent of shard, and returns false if ctx ends first.
-func (learners *learners) copyExtents(ctx context.Context, shard uint32) bool {
-	logger := learners.node.logger.With("shard", shard)
+// copyExtents retries until this node has every extent of group, and returns false if ctx ends first.
+func (learners *learners) copyExtents(ctx context.Context, group uint32) bool {
+	logger := learners.node.logger.With("extent_group", group)
 	for {
-		err := learners.node.extents.CatchUp(ctx, shard)
+		err := learners.node.extents.CatchUp(ctx, group)
 		if err == nil {
 			logger.Info("the new replica has all extents")
 			return true

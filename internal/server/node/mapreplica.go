@@ -111,6 +111,7 @@ func (replica *mapReplica) collectReports(siteMap *pb.SiteMap) map[uint32]sitema
 		if peer, hasReported := peers[member.Number]; hasReported && peer.heardAt != 0 {
 			reports[member.Number] = sitemap.NodeReport{
 				SilentFor: now.Sub(peer.heardAt), ReadyLearners: peer.update.ReadyLearners, IsFull: isCapacityUsedUp(peer.update.Capacity),
+				Capacity: peer.update.Capacity, Rack: peer.update.Rack,
 			}
 		} else {
 			reports[member.Number] = sitemap.NodeReport{SilentFor: now.Sub(replica.node.startedAt), IsUnknown: true}

@@ -8,6 +8,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/extent"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 const (
@@ -62,22 +63,25 @@ func (node *Node) getMoveCapacity() uint64 {
 	})
 }
 
-// computeMoveCapacity returns the file data that the site of siteMap takes until one node has only its
-// headroom left. Extents spread evenly over the active nodes. getCapacity returns nil for a silent node.
+// computeMoveCapacity returns the file data that the site of siteMap takes until one node has only its headroom left.
+// Each active node receives its share of the extent groups, with the learners promoted. getCapacity returns nil for a silent node.
 func computeMoveCapacity(siteMap *pb.SiteMap, getCapacity func(node uint32) *pb.Capacity) uint64 {
-	// No node is larger than the initial value, and no product with it overflows.
-	leastBytes, nodeCount := uint64(fragment.MaxFileSize), uint64(0)
-	for _, member := range siteMap.Nodes {
-		if member.State != pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
-			continue
-		}
-		nodeCount++
-		if capacity := getCapacity(member.Number); capacity != nil {
-			headroomBytes := capacity.TotalBytes / 100 * fragment.MoveHeadroomPercent
-			leastBytes = min(leastBytes, max(capacity.AvailableBytes, headroomBytes)-headroomBytes)
+	groupCount, replicaCounts := 0, map[uint32]int{}
+	for _, set := range sitemap.ListExtentSets(siteMap) {
+		groupCount++
+		for _, voter := range sitemap.ListTargetVoters(set) {
+			replicaCounts[voter]++
 		}
 	}
-	return leastBytes * nodeCount / uint64(max(1, len(siteMap.MapGroup.GetVoters())))
+	leastBytes := float64(fragment.MaxFileSize)
+	for _, member := range siteMap.Nodes {
+		capacity, replicaCount := getCapacity(member.Number), replicaCounts[member.Number]
+		if member.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE && capacity != nil && replicaCount > 0 {
+			headroomBytes := capacity.TotalBytes / 100 * fragment.MoveHeadroomPercent
+			leastBytes = min(leastBytes, float64(max(capacity.AvailableBytes, headroomBytes)-headroomBytes)*float64(groupCount)/float64(replicaCount))
+		}
+	}
+	return uint64(leastBytes)
 }
 
 // hasFreeSpace reports whether no voter of shard is full, or a majority is known to have space. A full voter

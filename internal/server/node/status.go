@@ -121,17 +121,17 @@ func (node *Node) addNodeStatuses(ctx context.Context, siteMap *pb.SiteMap, resp
 func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 	comparisonContext, cancel := context.WithTimeout(ctx, extentComparisonTimeout)
 	defer cancel()
-	currentShards := node.extents.ListCurrentShards(comparisonContext)
+	currentGroups := node.extents.ListCurrentGroups(comparisonContext)
 	host, extents := node.host.GetStatus(), node.extents.GetStatus()
 	shards := node.collectShardStatuses(ctx)
 	status := &pb.NodeStatus{
 		Node: node.number, IsVerified: host.IsVerified, Capacity: node.getCapacity(), MountCount: uint32(node.router.mounts.getCount()),
 		ExtentBytes: uint64(extents.ReplicaBytes), CacheBytes: uint64(extents.CacheBytes), RequestCount: node.router.requestCount.Load(),
-		Degradation: host.Degradation, CompleteExtentSets: node.learners.listCaughtUpShards(), Mobility: sumMobilityCounters(shards),
+		Degradation: host.Degradation, CompleteExtentSets: node.learners.listCaughtUpGroups(), Mobility: sumMobilityCounters(shards),
 		IncompleteSearchCount: uint64(extents.IncompleteSearchCount),
 	}
-	status.LaggingExtentSets = slices.DeleteFunc(slices.Clone(status.CompleteExtentSets), func(shard uint32) bool { return slices.Contains(currentShards, shard) })
 	status.Version = node.getVersion()
+	status.LaggingExtentSets = slices.DeleteFunc(slices.Clone(status.CompleteExtentSets), func(group uint32) bool { return slices.Contains(currentGroups, group) })
 	status.Suspension, status.IsOutdated = node.admission.describeSuspension()
 	ledGroups := node.announcer.listLedGroups()
 	for _, group := range host.Groups {

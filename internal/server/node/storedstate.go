@@ -74,7 +74,7 @@ func (node *Node) inspectAtVoters(ctx context.Context, inspect *pb.FsckInspect) 
 	for _, claim := range inspect.GetClaims() {
 		total := &pb.FsckReplicaCounts{}
 		response.ReplicaCounts = append(response.ReplicaCounts, total)
-		set := sitemap.GetExtentSet(siteMap, extentrpc.GetShard(claim.Extent, uint32(len(siteMap.Shards))))
+		set := sitemap.FindExtentSet(siteMap, claim.Extent)
 		if len(set.UncopiedVoters) > 0 {
 			uncopiedTotals = append(uncopiedTotals, total)
 		}

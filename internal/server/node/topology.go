@@ -34,6 +34,12 @@ func buildTopology(clusterFile *cluster.Config, siteMap *pb.SiteMap) *topology {
 
 func (node *Node) getConfig() *cluster.Config { return node.topology.Load().config }
 
+// getConfiguredRack returns the node's rack in its own cluster file.
+func (node *Node) getConfiguredRack() string {
+	member, _ := node.clusterFile.GetNode(node.number)
+	return member.Rack
+}
+
 func (node *Node) listSiteNodes() []uint32 {
 	return slices.Sorted(maps.Keys(node.topology.Load().lanAddresses))
 }

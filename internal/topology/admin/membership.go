@@ -51,7 +51,7 @@ func buildAddition(site *cluster.Site, nodes ...cluster.Node) *pb.MembershipChan
 	change := &pb.MembershipChange{}
 	for _, node := range nodes {
 		change.AddedNodes = append(change.AddedNodes, &pb.AddedNode{
-			Site: site.Number, SiteName: site.Name, Number: node.Number, Name: node.Name, Address: node.Address, WanAddress: node.WANAddress,
+			Site: site.Number, SiteName: site.Name, Number: node.Number, Name: node.Name, Address: node.Address, WanAddress: node.WANAddress, Rack: node.Rack,
 		})
 	}
 	return change

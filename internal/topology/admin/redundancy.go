@@ -30,10 +30,9 @@ func NeedsNode(site *pb.AdminResponse, node uint32) bool {
 			return true
 		}
 	}
-	for shard := range uint32(len(site.Map.Shards)) {
+	for group, set := range sitemap.ListExtentSets(site.Map) {
 		// A lagging voter counts, because it cannot confirm its replicas against a damaged index.
-		set := sitemap.GetExtentSet(site.Map, shard)
-		completeCount := countOthers(func(other *pb.NodeStatus) bool { return slices.Contains(other.CompleteExtentSets, shard) })
+		completeCount := countOthers(func(other *pb.NodeStatus) bool { return slices.Contains(other.CompleteExtentSets, group) })
 		if isAffected(set) && 2*completeCount <= len(set.Voters) || slices.Contains(set.UncopiedVoters, node) {
 			return true
 		}

@@ -50,8 +50,12 @@ type SiteStatus struct {
 	ShardsCopyingExtents []uint32 `json:"shards_copying_extents"`
 	LeaderlessShards     []uint32 `json:"leaderless_shards"`
 	// RebalancingShardCount counts the shards with a replica on its way to another node.
-	RebalancingShardCount int          `json:"rebalancing_shards"`
-	Nodes                 []NodeStatus `json:"nodes"`
+	RebalancingShardCount int `json:"rebalancing_shards"`
+	// ExtentGroupCount is the number of units in which the site places its file data.
+	ExtentGroupCount int `json:"extent_groups"`
+	// RackViolations is empty once the replicas are spread over the racks as far as possible.
+	RackViolations []RackViolation `json:"rack_violations"`
+	Nodes          []NodeStatus    `json:"nodes"`
 
 	Map   *pb.SiteMap `json:"-"`
 	links []LinkStatus
@@ -63,6 +67,7 @@ type SiteStatus struct {
 type NodeStatus struct {
 	Name   string `json:"id"`
 	Number uint32 `json:"number"`
+	Rack   string `json:"rack,omitempty"`
 	// State is "up", "degraded", "down", or "starting" until the node's peers have confirmed its disk.
 	State string `json:"state"`
 	Error string `json:"error,omitempty"`
@@ -149,7 +154,7 @@ func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus
 	status := SiteStatus{
 		Name: client.GetSiteName(site), Number: site,
 		UnderReplicatedShards: []uint32{}, ShardsLackingVoters: []uint32{}, ShardsCopyingExtents: []uint32{},
-		LeaderlessShards: []uint32{}, Nodes: []NodeStatus{},
+		LeaderlessShards: []uint32{}, Nodes: []NodeStatus{}, RackViolations: []RackViolation{},
 	}
 	response, err := client.sendQuery(ctx, site, pb.AdminQuery_ADMIN_QUERY_SITE_STATUS)
 	if err != nil {
@@ -160,6 +165,7 @@ func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus
 	status.CapacityBytes, status.AvailableBytes = response.Capacity.GetTotalBytes(), response.Capacity.GetAvailableBytes()
 	leaders := findLeaders(response.Nodes)
 	status.summarizeShards(leaders, response.Nodes)
+	client.summarizePlacement(&status)
 	status.Suspension = findSuspension(response.Nodes, len(status.LeaderlessShards) < len(response.Map.GetShards()))
 	status.IsOutdated = status.Suspension != "" && slices.ContainsFunc(response.Nodes, (*pb.NodeStatus).GetIsOutdated)
 	status.IsMapUnderReplicated = lacksVoter(leaders[sitemap.MapGroup], response.Map.GetMapGroup(), response.Nodes)
@@ -231,6 +237,16 @@ func findLeaders(nodes []*pb.NodeStatus) map[uint32]*pb.LeaderStatus {
 }
 
 func (status *SiteStatus) summarizeShards(leaders map[uint32]*pb.LeaderStatus, nodes []*pb.NodeStatus) {
+	// An extent group is reported with the shard from which it was split.
+	shardCount := uint32(len(status.Map.GetShards()))
+	lacksExtents, isCopying, isMoving := make([]bool, shardCount), make([]bool, shardCount), make([]bool, shardCount)
+	for group, set := range sitemap.ListExtentSets(status.Map) {
+		shard := group % shardCount
+		completeCount, incompleteCount := countExtentVoters(group, set, nodes)
+		lacksExtents[shard] = lacksExtents[shard] || completeCount < len(sitemap.ListTargetVoters(set)) || len(set.UncopiedVoters) > 0
+		isCopying[shard] = isCopying[shard] || set.Learner != 0 || incompleteCount > 0
+		isMoving[shard] = isMoving[shard] || set.Learner != 0
+	}
 	for index, set := range status.Map.GetShards() {
 		shard := uint32(index)
 		leader := leaders[shard]
@@ -239,33 +255,31 @@ func (status *SiteStatus) summarizeShards(leaders map[uint32]*pb.LeaderStatus, n
 		if leader == nil {
 			status.LeaderlessShards = append(status.LeaderlessShards, shard)
 		}
-		extentSet := sitemap.GetExtentSet(status.Map, shard)
-		completeCount, incompleteCount := countExtentVoters(shard, extentSet, nodes)
 		isLackingVoter := lacksVoter(leader, set, nodes)
 		if isLackingVoter {
 			status.ShardsLackingVoters = append(status.ShardsLackingVoters, shard)
 		}
-		if isLackingVoter || completeCount < len(sitemap.ListTargetVoters(extentSet)) || len(extentSet.UncopiedVoters) > 0 {
+		if isLackingVoter || lacksExtents[shard] {
 			status.UnderReplicatedShards = append(status.UnderReplicatedShards, shard)
 		}
-		if extentSet.Learner != 0 || incompleteCount > 0 {
+		if isCopying[shard] {
 			status.ShardsCopyingExtents = append(status.ShardsCopyingExtents, shard)
 		}
-		if set.Learner != 0 || extentSet.Learner != 0 {
+		if set.Learner != 0 || isMoving[shard] {
 			status.RebalancingShardCount++
 		}
 	}
 }
 
-// countExtentVoters counts the running voters of set that have all extents of shard, and those that are being rebuilt.
-func countExtentVoters(shard uint32, set *pb.ReplicaSet, nodes []*pb.NodeStatus) (completeCount, incompleteCount int) {
+// countExtentVoters counts the running voters of set that have all extents of group, and those that are being rebuilt.
+func countExtentVoters(group uint32, set *pb.ReplicaSet, nodes []*pb.NodeStatus) (completeCount, incompleteCount int) {
 	for _, node := range nodes {
 		if !node.IsVerified || !slices.Contains(set.Voters, node.Node) {
 			continue
 		}
-		if !slices.Contains(node.CompleteExtentSets, shard) {
+		if !slices.Contains(node.CompleteExtentSets, group) {
 			incompleteCount++
-		} else if !slices.Contains(node.LaggingExtentSets, shard) {
+		} else if !slices.Contains(node.LaggingExtentSets, group) {
 			completeCount++
 		}
 	}
@@ -305,7 +319,7 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, site *pb.AdminResponse,
 	siteMap := site.Map
 	membership := sitemap.FindNode(siteMap, node.Node).GetState().String()
 	status := NodeStatus{
-		Name: client.GetNodeName(node.Node), Number: node.Node, State: "up", Error: node.Error,
+		Name: client.GetNodeName(node.Node), Number: node.Node, Rack: sitemap.FindNode(siteMap, node.Node).GetRack(), State: "up", Error: node.Error,
 		Membership: strings.ToLower(strings.TrimPrefix(membership, "SITE_NODE_STATE_")), LeaderCount: len(node.Leaders),
 		MountCount: node.MountCount, ExtentBytes: node.ExtentBytes, CacheBytes: node.CacheBytes, RequestCount: node.RequestCount,
 		IncompleteSearchCount: node.IncompleteSearchCount,
@@ -326,11 +340,13 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, site *pb.AdminResponse,
 	case node.Degradation != nil:
 		status.State = "degraded"
 	}
-	for shard := range uint32(len(siteMap.GetShards())) {
-		set := sitemap.GetExtentSet(siteMap, shard)
+	for group, set := range sitemap.ListExtentSets(siteMap) {
+		if !sitemap.HasReplica(set, node.Node) {
+			continue
+		}
 		completeCount := 0
 		for _, voter := range site.Nodes {
-			if slices.Contains(voter.CompleteExtentSets, shard) {
+			if slices.Contains(voter.CompleteExtentSets, group) {
 				completeCount++
 			}
 		}

@@ -60,8 +60,14 @@ type Site struct {
 	// Number is between 1 and fragment.MaxSite, and unique in the cluster.
 	Number uint32 `toml:"number"`
 	Name   string `toml:"name"`
-	Nodes  []Node `toml:"nodes"`
+	// InitialPlacement selects the assignment of replicas at the site's first start: 0 or InitialPlacementSpread.
+	InitialPlacement uint32 `toml:"initial_placement"`
+	Nodes            []Node `toml:"nodes"`
 }
+
+// InitialPlacementSpread separates the replicas by Node.InitialRack, and spreads the extents over all pairs of nodes.
+// With 0, the replicas start on neighbouring node numbers, and the site moves them afterwards.
+const InitialPlacementSpread = 1
 
 // Node is one storage process with one data directory.
 type Node struct {
@@ -73,6 +79,10 @@ type Node struct {
 	Address string `toml:"address"`
 	// WANAddress is the host:port that other sites dial. If it is empty, they dial Address.
 	WANAddress string `toml:"wan_address"`
+	// Rack is the node's failure domain within its site, or empty.
+	Rack string `toml:"rack"`
+	// InitialRack is Rack at the site's first start. It never changes, which keeps the initial assignment computable.
+	InitialRack string `toml:"initial_rack"`
 	// IsAdded marks a node that joined after its site first started, and so is not part of the
 	// site's initial assignment of replicas.
 	IsAdded bool `toml:"added"`

@@ -66,12 +66,15 @@ revoked_serials = [%s]
 # Each [[sites]] table is one site, with:
 #   number       Stored in the data: never change or reuse it. Site 1 creates the root directory.
 #   name         The site's name in commands and logs.
+#   initial_placement  Optional: how the replicas were placed at the first start. Never change it.
 #
 # Each [[sites.nodes]] table is one storage node of the site above it, with:
 #   number       Unique in the cluster and stored in the data: never change or reuse it.
 #   name         Unique in the cluster.
 #   address      The host:port on which the node listens, and which its own site dials.
 #   wan_address  Optional: the host:port that other sites dial, if it differs (NAT, tunnel).
+#   rack         Optional: the node's failure domain. The replicas of data go to different racks.
+#   initial_rack Optional: its rack at the site's first start. Never change it.
 #   added        Optional: true if the node joined after its site first started.
 #   removed      Optional: true once the node has left. Keep its table in the file.
 #
@@ -100,10 +103,19 @@ func (c *Config) Format() []byte {
 func writeSites(content *bytes.Buffer, table string, sites []Site) {
 	for _, site := range sites {
 		fmt.Fprintf(content, "\n[[%s]]\nnumber = %d\nname = %q\n", table, site.Number, site.Name)
+		if site.InitialPlacement != 0 {
+			fmt.Fprintf(content, "initial_placement = %d\n", site.InitialPlacement)
+		}
 		for _, node := range site.Nodes {
 			fmt.Fprintf(content, "\n  [[%s.nodes]]\n  number = %d\n  name = %q\n  address = %q\n", table, node.Number, node.Name, node.Address)
 			if node.WANAddress != "" {
 				fmt.Fprintf(content, "  wan_address = %q\n", node.WANAddress)
+			}
+			if node.Rack != "" {
+				fmt.Fprintf(content, "  rack = %q\n", node.Rack)
+			}
+			if node.InitialRack != "" {
+				fmt.Fprintf(content, "  initial_rack = %q\n", node.InitialRack)
 			}
 			if node.IsAdded {
 				content.WriteString("  added = true\n")

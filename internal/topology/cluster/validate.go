@@ -65,6 +65,14 @@ func CheckName(field, name string) error {
 	return nil
 }
 
+// CheckRack returns a *tomlfile.FieldError for field unless rack is empty or a valid name.
+func CheckRack(field, rack string) error {
+	if rack == "" {
+		return nil
+	}
+	return CheckName(field, rack)
+}
+
 // CheckPlacement returns a *tomlfile.FieldError unless placement is a value of Config.Placement.
 func CheckPlacement(placement string) error {
 	if placement != "" && placement != PlacementByDemand && placement != PlacementOnAccess {
@@ -91,6 +99,9 @@ func checkSite(field string, site Site, used usedValues) error {
 	if len(site.Nodes) == 0 {
 		return cmp.Or(err, tomlfile.NewFieldError(field+".nodes", "site %q needs at least one [[sites.nodes]] table", site.Name))
 	}
+	if site.InitialPlacement > InitialPlacementSpread {
+		return cmp.Or(err, tomlfile.NewFieldError(field+".initial_placement", "must be absent or %d, not %d", InitialPlacementSpread, site.InitialPlacement))
+	}
 	// Sites may use the same private LAN addresses.
 	usedAddresses := usedValues{}
 	for index, node := range site.Nodes {
@@ -110,6 +121,8 @@ func checkNode(field string, node Node, used usedValues) error {
 		CheckName(field+".name", node.Name),
 		used.addValue(field+".name", "node name", node.Name),
 		checkAddress(field+".address", node.Address),
+		CheckRack(field+".rack", node.Rack),
+		CheckRack(field+".initial_rack", node.InitialRack),
 	)
 	if node.WANAddress == "" {
 		return err

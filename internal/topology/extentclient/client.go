@@ -82,7 +82,7 @@ func (client *Client) Put(ctx context.Context, claim *pb.ExtentClaim, data []byt
 func (client *Client) PutRun(ctx context.Context, put *pb.ExtentPut, run block.Run) (waitForTransfers func(), err error) {
 	put.Checksums = run.Checksums
 	claim, request := put.Claim, &pb.ExtentRequest{Kind: &pb.ExtentRequest_Put{Put: put}}
-	call, err := client.callQuorum(ctx, extentrpc.GetShard(claim.Extent, client.config.ShardCount), request, run.Data)
+	call, err := client.callQuorum(ctx, claim.Extent, request, run.Data)
 	if err != nil {
 		call.transfers.Wait() // They have been cancelled.
 		return nil, fmt.Errorf("put extent %v: %w", block.GetID(claim.Extent), err)

@@ -107,7 +107,7 @@ func (client *Client) CallHolder(ctx context.Context, request *pb.ExtentRequest,
 // one fails or stalls and, for a demand read, also when that one is suspect or slow.
 func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (extentrpc.Response, error) {
 	id, pingTimeout := block.GetID(call.read.Extent), call.getPingTimeout()
-	set := client.config.Shards.GetReplicas(id.GetShard(client.config.ShardCount))
+	set := client.GetReplicas(call.read.Extent)
 	nodes := client.moveSuspectsLast(extentrpc.MoveLast(extentrpc.OrderVoters(set, id), client.config.Shards.IsDegraded), pingTimeout)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

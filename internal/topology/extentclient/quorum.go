@@ -30,11 +30,11 @@ type quorumCall struct {
 	transfers sync.WaitGroup
 }
 
-// callQuorum returns once a write quorum of the current replica set of shard has executed request.
-func (client *Client) callQuorum(ctx context.Context, shard uint32, request *pb.ExtentRequest, data []byte) (*quorumCall, error) {
+// callQuorum returns once a write quorum of the current replica set of extent has executed request.
+func (client *Client) callQuorum(ctx context.Context, extent *pb.Extent, request *pb.ExtentRequest, data []byte) (*quorumCall, error) {
 	call := &quorumCall{request: request, data: data}
 	return call, extentrpc.RetryUntilRefusal(ctx, func() error {
-		call.adoptReplicaSet(client.config.Shards.GetReplicas(shard))
+		call.adoptReplicaSet(client.GetReplicas(extent))
 		for {
 			err := client.callMembers(ctx, call)
 			if err != nil {

@@ -22,18 +22,20 @@ func (client *Client) TouchClaims(ctx context.Context, claims []*pb.ExtentClaim)
 	isSettled := map[block.ID]bool{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentTouchCount)
-	for shard, shardClaims := range extentrpc.GroupByShard(claims, client.config.ShardCount) {
-		for batch := range slices.Chunk(shardClaims, extentrpc.MaxBatchLength) {
+	for groupNumber, groupClaims := range client.GroupClaims(claims) {
+		for batch := range slices.Chunk(groupClaims, extentrpc.MaxBatchLength) {
 			group.Go(func() error {
 				request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Touch{Touch: &pb.ExtentBatch{Claims: batch}}}
-				call, err := client.callQuorum(ctx, shard, request, nil)
+				call, err := client.callQuorum(ctx, batch[0].Extent, request, nil)
 				if err != nil {
-					return fmt.Errorf("stage extents of shard %d: %w", shard, err)
+					return fmt.Errorf("stage extents of extent group %d: %w", groupNumber, err)
 				}
 				mutex.Lock()
 				defer mutex.Unlock()
 				for index, claim := range batch {
-					isSettled[block.GetID(claim.Extent)] = extentrpc.IsWriteQuorum(call.request.ReplicaSet, func(node uint32) bool {
+					// After a concurrent split, the set may be that of only a part of batch.
+					isInSet := extentrpc.IsInSameGroup(claim.Extent, batch[0].Extent, client.config.ShardCount, call.request.ReplicaSet)
+					isSettled[block.GetID(claim.Extent)] = isInSet && extentrpc.IsWriteQuorum(call.request.ReplicaSet, func(node uint32) bool {
 						return call.hasResponse(node) && call.responses[node].IsDurable[index]
 					})
 				}

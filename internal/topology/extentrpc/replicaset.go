@@ -8,17 +8,17 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// GetShard returns the shard whose replicas store extent.
-func GetShard(extent *pb.Extent, shardCount uint32) uint32 {
-	return block.GetID(extent).GetShard(shardCount)
+// GetGroup returns the number of the extent group that contains extent after splitCount splits.
+func GetGroup(extent *pb.Extent, shardCount, splitCount uint32) uint32 {
+	return block.GetID(extent).GetGroupNumber(shardCount<<splitCount, shardCount)
 }
 
-// GroupByShard returns claims by the shard that stores them.
-func GroupByShard(claims []*pb.ExtentClaim, shardCount uint32) map[uint32][]*pb.ExtentClaim {
+// GroupClaims returns claims by their GetGroup.
+func GroupClaims(claims []*pb.ExtentClaim, shardCount, splitCount uint32) map[uint32][]*pb.ExtentClaim {
 	groups := map[uint32][]*pb.ExtentClaim{}
 	for _, claim := range claims {
-		shard := GetShard(claim.Extent, shardCount)
-		groups[shard] = append(groups[shard], claim)
+		group := GetGroup(claim.Extent, shardCount, splitCount)
+		groups[group] = append(groups[group], claim)
 	}
 	return groups
 }
@@ -76,4 +76,10 @@ func MoveLast(nodes []uint32, isAvoided func(node uint32) bool) []uint32 {
 		return true
 	})
 	return append(nodes, avoided...)
+}
+
+// IsInSameGroup reports whether two extents belong to one extent group in the site map that set is from.
+func IsInSameGroup(first, second *pb.Extent, shardCount uint32, set *pb.ExtentReplicaSet) bool {
+	splitCount := min(set.GetSplitCount(), block.MaxSplitCount)
+	return GetGroup(first, shardCount, splitCount) == GetGroup(second, shardCount, splitCount)
 }

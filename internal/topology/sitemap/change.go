@@ -6,6 +6,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 )
 
 // mapKey is the row of the pb.SiteMap.
@@ -58,6 +59,8 @@ func ApplyChange(current *pb.SiteMap, change *pb.MembershipChange) (*pb.SiteMap,
 		err = drainNode(next, change.DrainedNode)
 	case change.ReactivatedNode != 0:
 		err = setNodeState(next, change.ReactivatedNode, pb.SiteNodeState_SITE_NODE_STATE_ACTIVE)
+	case change.LabelledNode != 0:
+		err = setNodeRack(next, change.LabelledNode, change.Rack)
 	case change.RemovedNode != 0:
 		err = removeNode(next, change.RemovedNode)
 	}
@@ -87,7 +90,7 @@ func addNode(siteMap *pb.SiteMap, added *pb.AddedNode) error {
 		known.WanAddress = added.WanAddress
 	}
 	if added.Site == siteMap.Site && FindNode(siteMap, added.Number) == nil {
-		siteMap.Nodes = append(siteMap.Nodes, &pb.SiteNode{Number: added.Number})
+		siteMap.Nodes = append(siteMap.Nodes, &pb.SiteNode{Number: added.Number, Rack: added.Rack, ConfiguredRack: added.Rack})
 		sortNodes(siteMap)
 	}
 	return nil
@@ -115,11 +118,22 @@ func CheckDrain(siteMap *pb.SiteMap, number uint32) error {
 }
 
 func setNodeState(siteMap *pb.SiteMap, number uint32, state pb.SiteNodeState) error {
+	return changeNode(siteMap, number, func(node *pb.SiteNode) { node.State = state })
+}
+
+func setNodeRack(siteMap *pb.SiteMap, number uint32, rack string) error {
+	if err := cluster.CheckRack("rack", rack); err != nil {
+		return err
+	}
+	return changeNode(siteMap, number, func(node *pb.SiteNode) { node.Rack = rack })
+}
+
+func changeNode(siteMap *pb.SiteMap, number uint32, change func(*pb.SiteNode)) error {
 	node := FindNode(siteMap, number)
 	if node == nil {
 		return fmt.Errorf("node %d is not a member of site %d", number, siteMap.Site)
 	}
-	node.State = state
+	change(node)
 	return nil
 }
 

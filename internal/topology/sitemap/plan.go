@@ -1,19 +1,28 @@
 package sitemap
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 const (
-	// MaxLearnersPerNode limits the Raft groups, and separately the extent sets, that one node copies at a time.
-	MaxLearnersPerNode = 4
+	// MaxLearnersPerNode limits the Raft groups, and separately the extent groups, that one node copies at a time.
+	// Each split doubles the limit for extent groups, up to maxExtentLearnersPerNode.
+	MaxLearnersPerNode       = 4
+	maxExtentLearnersPerNode = 16
 	// LivenessTimeout is how long a node may be silent and still be given new replicas.
 	LivenessTimeout = 5 * time.Second
+	// putBlockingTimeout is how long a learner and a voter of an extent set may both be silent, as after the loss of their rack.
+	// Puts wait until the learner is cancelled, so this is well below fragment.RefusalTimeout.
+	putBlockingTimeout = 1500 * time.Millisecond
+	// maxCapacityDrift is the factor by which the proportions of the capacities change before the map records them again.
+	maxCapacityDrift = 1.1
 )
 
 // NodeReport is what the leader of the map group has heard from one node.
@@ -25,29 +34,28 @@ type NodeReport struct {
 	ReadyLearners []*pb.ReadyLearner
 	// IsFull means that the node has no space for another replica.
 	IsFull bool
+	// Capacity is nil if it is unknown.
+	Capacity *pb.Capacity
+	// Rack is that of the node in its own cluster file, or empty.
+	Rack string
 }
 
-// Plan returns the next version of current, or nil if nothing needs to change. reports has an
-// element for each node of current. Plan marks nodes that were silent for replacementTimeout as
-// dead, promotes ready learners, replaces the voters on dead and draining nodes, and evens out
-// replicas and preferred leaders. It does so separately for the Raft groups and for the extent
-// sets, so that no group waits for a copy of extents.
+// Plan returns the next version of current, or nil if nothing needs to change. reports has an element for each node of current.
+//
+// Plan marks nodes that were silent for replacementTimeout as dead, and promotes ready learners. In this order of precedence, it then
+// replaces the voters on dead and draining nodes, separates the voters by rack, evens out the replicas, and spreads the pairs of nodes
+// that share extents. It does so separately for the Raft groups and for the extent sets, so that no group waits for a copy of extents.
+// See journal/replica-placement.md.
 func Plan(current *pb.SiteMap, reports map[uint32]NodeReport, replacementTimeout time.Duration) *pb.SiteMap {
 	next := current.CloneVT()
 	next.Version++
 	if len(next.ExtentSets) == 0 {
 		next.ExtentSets = current.CloneVT().Shards
 	}
-	groups := &planner{next: next, reports: reports, shardSets: next.Shards}
-	groups.updateNodeStates(replacementTimeout)
-	groups.finishLearner(MapGroup, next.MapGroup)
-	groups.planSets()
-	groups.balanceLeaders()
-	extents := &planner{next: next, reports: reports, shardSets: next.ExtentSets, isForExtents: true}
-	for shard, set := range next.ExtentSets {
-		extents.updateUncopiedVoters(uint32(shard), set, replacementTimeout)
-	}
-	extents.planSets()
+	updateNodes(next, reports, replacementTimeout)
+	updateCapacities(next, reports)
+	newPlanner(next, reports, false).planRaftGroups()
+	newPlanner(next, reports, true).planExtentSets(replacementTimeout)
 
 	next.Version = current.Version
 	if current.Version > 0 && proto.Equal(next, current) {
@@ -57,59 +65,146 @@ func Plan(current *pb.SiteMap, reports map[uint32]NodeReport, replacementTimeout
 	return next
 }
 
-// planner changes either the Raft groups or the extent sets of next.
-type planner struct {
-	next    *pb.SiteMap
-	reports map[uint32]NodeReport
-	// shardSets is next.ExtentSets if isForExtents, and otherwise next.Shards.
-	shardSets    []*pb.ReplicaSet
-	isForExtents bool
-	// replicaCounts counts the shard replicas that each node has once all learners are promoted.
-	replicaCounts map[uint32]int
-	learnerCounts map[uint32]int
+func (report NodeReport) isLive() bool {
+	return !report.IsUnknown && report.SilentFor < LivenessTimeout
 }
 
-func (plan *planner) updateNodeStates(replacementTimeout time.Duration) {
-	for _, node := range plan.next.Nodes {
+func updateNodes(siteMap *pb.SiteMap, reports map[uint32]NodeReport, replacementTimeout time.Duration) {
+	for _, node := range siteMap.Nodes {
+		report := reports[node.Number]
 		switch {
 		case node.State == pb.SiteNodeState_SITE_NODE_STATE_DRAINING:
-		case plan.reports[node.Number].SilentFor >= replacementTimeout:
+		case report.SilentFor >= replacementTimeout:
 			node.State = pb.SiteNodeState_SITE_NODE_STATE_DEAD
-		case plan.isLive(node.Number):
+		case report.isLive():
 			node.State = pb.SiteNodeState_SITE_NODE_STATE_ACTIVE
+		}
+		if report.isLive() && report.Rack != "" && report.Rack != node.ConfiguredRack {
+			node.Rack, node.ConfiguredRack = report.Rack, report.Rack
 		}
 	}
 }
 
-func (plan *planner) planSets() {
-	for shard, set := range plan.shardSets {
+// updateCapacities records the capacities of all live nodes at once, so that a change that they have in common moves nothing.
+func updateCapacities(siteMap *pb.SiteMap, reports map[uint32]NodeReport) {
+	if len(siteMap.Nodes) <= ReplicaCount {
+		return
+	}
+	reportedBytes, hasNewNode := map[*pb.SiteNode]uint64{}, false
+	var ratios []float64
+	for _, node := range siteMap.Nodes {
+		if report := reports[node.Number]; report.isLive() && report.Capacity != nil {
+			reportedBytes[node], hasNewNode = max(1, report.Capacity.TotalBytes), hasNewNode || node.CapacityBytes == 0
+			ratios = append(ratios, float64(reportedBytes[node])/float64(max(1, node.CapacityBytes)))
+		}
+	}
+	if hasNewNode || len(ratios) > 0 && slices.Max(ratios) > maxCapacityDrift*slices.Min(ratios) {
+		for node, byteCount := range reportedBytes {
+			node.CapacityBytes = byteCount
+		}
+	}
+}
+
+// planner changes either the Raft groups or the extent sets of next.
+type planner struct {
+	next *pb.SiteMap
+	// sets is next.ExtentSets if isForExtents, and otherwise next.Shards.
+	sets         []*pb.ReplicaSet
+	isForExtents bool
+	// nodes is in the order of next.Nodes.
+	nodes         []*plannedNode
+	nodesByNumber map[uint32]*plannedNode
+	// maxLearnerCount is the limit per node.
+	maxLearnerCount int
+}
+
+// plannedNode is a node as it will be once all learners are promoted.
+type plannedNode struct {
+	*pb.SiteNode
+	NodeReport
+	// index is that in planner.nodes.
+	index int
+	// weight is the node's capacity for extents, and 1 for Raft groups, whose cost is their requests.
+	weight       float64
+	replicaCount int
+	// learnerCounts counts the node's learners by the countMissingVoters of their sets.
+	learnerCounts [ReplicaCount + 1]int
+	// sharedCounts has, by the index of another node, the number of sets with both.
+	sharedCounts []int
+	// sets has those of planner.sets in which the node is a voter now.
+	sets []*pb.ReplicaSet
+}
+
+func newPlanner(next *pb.SiteMap, reports map[uint32]NodeReport, isForExtents bool) *planner {
+	plan := &planner{next: next, sets: next.Shards, isForExtents: isForExtents, nodesByNumber: map[uint32]*plannedNode{}, maxLearnerCount: MaxLearnersPerNode}
+	// A node of unknown capacity has never been live, so it receives nothing. The largest weight keeps its initial replicas on it.
+	maxCapacityBytes := uint64(1)
+	for _, node := range next.Nodes {
+		maxCapacityBytes = max(maxCapacityBytes, node.CapacityBytes)
+	}
+	for index, node := range next.Nodes {
+		planned := &plannedNode{SiteNode: node, NodeReport: reports[node.Number], index: index, weight: 1, sharedCounts: make([]int, len(next.Nodes))}
+		if isForExtents {
+			planned.weight = float64(cmp.Or(node.CapacityBytes, maxCapacityBytes))
+		}
+		plan.nodes, plan.nodesByNumber[node.Number] = append(plan.nodes, planned), planned
+	}
+	return plan
+}
+
+func (plan *planner) planRaftGroups() {
+	plan.finishLearner(MapGroup, plan.next.MapGroup)
+	for shard, set := range plan.sets {
 		plan.finishLearner(uint32(shard), set)
 	}
 	plan.countReplicas()
-	if !plan.isForExtents {
-		// The map group is first, because every other repair depends on its quorum.
-		plan.repairSet(plan.next.MapGroup)
-	}
-	for _, set := range plan.shardSets {
-		plan.repairSet(set)
+	// The map group is first, because every other repair depends on its quorum.
+	plan.repairSet(plan.next.MapGroup)
+	plan.repairSets()
+	plan.separateRacks(plan.next.MapGroup)
+	for _, set := range plan.sets {
+		plan.separateRacks(set)
 	}
 	plan.balanceReplicas()
+	plan.balanceLeaders()
+}
+
+func (plan *planner) planExtentSets(replacementTimeout time.Duration) {
+	for group, set := range ListExtentSets(plan.next) {
+		plan.updateUncopiedVoters(group, set, replacementTimeout)
+		plan.finishLearner(group, set)
+	}
+	plan.splitGroups()
+	plan.maxLearnerCount = min(MaxLearnersPerNode<<min(GetSplitCount(plan.next), block.MaxSplitCount), maxExtentLearnersPerNode)
+	plan.countReplicas()
+	plan.repairSets()
+	for _, set := range plan.sets {
+		plan.separateRacks(set)
+	}
+	// Further copies would delay the split.
+	if !plan.needsSplit() {
+		plan.balanceReplicas()
+		plan.spreadPairs()
+	}
 }
 
 // updateUncopiedVoters lets the learner of the extent set do without two dead voters, which would block its puts for good.
 // One of them that returns with all its extents stands for both, because it and the third voter were a majority.
-func (plan *planner) updateUncopiedVoters(shard uint32, set *pb.ReplicaSet, replacementTimeout time.Duration) {
+func (plan *planner) updateUncopiedVoters(group uint32, set *pb.ReplicaSet, replacementTimeout time.Duration) {
 	if len(set.UncopiedVoters) == 0 {
-		deadVoters := slices.DeleteFunc(slices.Clone(set.Voters), func(voter uint32) bool { return plan.reports[voter].SilentFor < replacementTimeout })
-		if set.Learner != 0 && len(set.Voters) == ReplicaCount && len(deadVoters) == 2 {
+		if set.Learner == 0 || len(set.Voters) != ReplicaCount {
+			return
+		}
+		deadVoters := slices.DeleteFunc(slices.Clone(set.Voters), func(voter uint32) bool { return plan.nodesByNumber[voter].SilentFor < replacementTimeout })
+		if len(deadVoters) == 2 {
 			set.UncopiedVoters, set.UncopiedVersion = deadVoters, plan.next.Version
 		}
 		return
 	}
 	hasAllExtents := false
 	set.UncopiedVoters = slices.DeleteFunc(set.UncopiedVoters, func(voter uint32) bool {
-		return slices.ContainsFunc(plan.reports[voter].ReadyLearners, func(ready *pb.ReadyLearner) bool {
-			isCurrent := ready.Group == shard && ready.UncopiedVersion == set.UncopiedVersion
+		return slices.ContainsFunc(plan.nodesByNumber[voter].ReadyLearners, func(ready *pb.ReadyLearner) bool {
+			isCurrent := ready.Group == group && ready.UncopiedVersion == set.UncopiedVersion
 			hasAllExtents = hasAllExtents || isCurrent && ready.HasAllExtents
 			return isCurrent
 		})
@@ -125,16 +220,16 @@ func (plan *planner) finishLearner(group uint32, set *pb.ReplicaSet) {
 	if set.Learner == 0 {
 		return
 	}
-	if plan.isActive(set.Learner) {
+	if learner := plan.nodesByNumber[set.Learner]; learner.isActive() {
 		// A copy of extents takes hours, and can replace any voter. One that has failed meanwhile is more urgent.
 		failedVoter := plan.chooseInactiveVoter(set)
-		if plan.isForExtents && set.ReplacedVoter != 0 && failedVoter != 0 && plan.isLive(set.ReplacedVoter) && !plan.isLive(failedVoter) {
-			set.ReplacedVoter = failedVoter
+		if plan.isForExtents && set.ReplacedVoter != 0 && failedVoter != nil && plan.nodesByNumber[set.ReplacedVoter].isLive() && !failedVoter.isLive() {
+			set.ReplacedVoter = failedVoter.Number
 		}
-		hasAlternative := slices.ContainsFunc(plan.next.Nodes, func(node *pb.SiteNode) bool { return plan.mayJoin(set, node.Number) && !plan.isFull(node.Number) })
+		hasAlternative := func(node *plannedNode) bool { return plan.mayJoin(set, node) && !node.IsFull }
 		if plan.isLearnerReady(group, set) {
 			set.Voters = ListTargetVoters(set)
-		} else if !plan.blocksPuts(set, set.Learner) && (!plan.isFull(set.Learner) || !hasAlternative) {
+		} else if !plan.blocksPuts(set, learner) && (!learner.IsFull || !slices.ContainsFunc(plan.nodes, hasAlternative)) {
 			return
 		}
 	}
@@ -142,104 +237,125 @@ func (plan *planner) finishLearner(group uint32, set *pb.ReplicaSet) {
 }
 
 // blocksPuts reports whether learner would fail the puts to set. With a silent voter they need all other members.
-func (plan *planner) blocksPuts(set *pb.ReplicaSet, learner uint32) bool {
-	isSilent := func(node uint32) bool { return plan.reports[node].SilentFor >= LivenessTimeout }
-	return plan.isForExtents && (isSilent(learner) || plan.isFull(learner)) && slices.ContainsFunc(set.Voters, isSilent)
+func (plan *planner) blocksPuts(set *pb.ReplicaSet, learner *plannedNode) bool {
+	isSilent := func(node uint32) bool { return plan.nodesByNumber[node].SilentFor >= putBlockingTimeout }
+	return plan.isForExtents && (learner.SilentFor >= putBlockingTimeout || learner.IsFull) && slices.ContainsFunc(set.Voters, isSilent)
 }
 
 func (plan *planner) isLearnerReady(group uint32, set *pb.ReplicaSet) bool {
-	return plan.isEligible(set.Learner) &&
-		slices.ContainsFunc(plan.reports[set.Learner].ReadyLearners, func(ready *pb.ReadyLearner) bool {
+	learner := plan.nodesByNumber[set.Learner]
+	return learner.isEligible() &&
+		slices.ContainsFunc(learner.ReadyLearners, func(ready *pb.ReadyLearner) bool {
 			return ready.Group == group && ready.IsExtentSet == plan.isForExtents && ready.LearnerVersion == set.LearnerVersion
 		})
 }
 
 func (plan *planner) countReplicas() {
-	plan.replicaCounts, plan.learnerCounts = map[uint32]int{}, map[uint32]int{}
-	for _, set := range plan.shardSets {
-		for _, voter := range set.Voters {
-			plan.replicaCounts[voter]++
-		}
+	for _, set := range plan.sets {
+		plan.countVoters(ListTargetVoters(set), +1)
 		plan.countLearner(set)
+		for _, voter := range set.Voters {
+			plan.nodesByNumber[voter].sets = append(plan.nodesByNumber[voter].sets, set)
+		}
+	}
+}
+
+func (plan *planner) countVoters(voters []uint32, sign int) {
+	for index, voter := range voters {
+		node := plan.nodesByNumber[voter]
+		node.replicaCount += sign
+		for _, number := range voters[:index] {
+			other := plan.nodesByNumber[number]
+			node.sharedCounts[other.index] += sign
+			other.sharedCounts[node.index] += sign
+		}
 	}
 }
 
 func (plan *planner) countLearner(set *pb.ReplicaSet) {
-	if set.Learner != 0 && set != plan.next.MapGroup {
-		plan.learnerCounts[set.Learner]++
-		plan.replicaCounts[set.Learner]++
-		plan.replicaCounts[set.ReplacedVoter]--
+	if set.Learner != 0 {
+		plan.nodesByNumber[set.Learner].learnerCounts[plan.countMissingVoters(set)]++
 	}
 }
 
-// repairSet assigns a learner to set if it has an inactive voter or too few voters.
+// countMissingVoters returns how many replicas set lacks, or has on nodes that are not live.
+func (plan *planner) countMissingVoters(set *pb.ReplicaSet) int {
+	missingCount := ReplicaCount
+	for _, voter := range set.Voters {
+		if plan.nodesByNumber[voter].isLive() {
+			missingCount--
+		}
+	}
+	return max(0, missingCount)
+}
+
+// hasLearnerSlot reports whether node may start to copy a set with missingCount missing voters. The copies of more redundant
+// extent sets do not count, because the node pauses them.
+func (plan *planner) hasLearnerSlot(node *plannedNode, missingCount int) bool {
+	learnerCount := 0
+	for index, count := range node.learnerCounts {
+		if index >= missingCount || !plan.isForExtents {
+			learnerCount += count
+		}
+	}
+	return learnerCount < plan.maxLearnerCount
+}
+
+// repairSets repairs the least redundant sets first.
+func (plan *planner) repairSets() {
+	damaged := slices.DeleteFunc(slices.Clone(plan.sets), func(set *pb.ReplicaSet) bool { return !plan.needsRepair(set) })
+	slices.SortStableFunc(damaged, func(left, right *pb.ReplicaSet) int {
+		return plan.countMissingVoters(right) - plan.countMissingVoters(left)
+	})
+	for _, set := range damaged {
+		plan.repairSet(set)
+	}
+}
+
+func (plan *planner) needsRepair(set *pb.ReplicaSet) bool {
+	return set.Learner == 0 && (len(set.Voters) < ReplicaCount || plan.chooseInactiveVoter(set) != nil)
+}
+
+// repairSet assigns a learner to set if it has an inactive voter or too few voters. If no other rack has a
+// live node with space, a third replica in a used rack is better than none. A full node is the last choice.
 func (plan *planner) repairSet(set *pb.ReplicaSet) {
-	replacedVoter := plan.chooseInactiveVoter(set)
-	if set.Learner != 0 || replacedVoter == 0 && len(set.Voters) >= ReplicaCount {
+	if !plan.needsRepair(set) {
 		return
 	}
-	if learner := plan.chooseLearner(set); learner != 0 {
-		plan.assignLearner(set, learner, replacedVoter)
+	replaced := plan.chooseInactiveVoter(set)
+	chosen := plan.chooseMove(set, replaced, true)
+	if chosen.learner != nil && plan.hasLearnerSlot(chosen.learner, plan.countMissingVoters(set)) {
+		plan.assignLearner(chosen)
 	}
 }
 
-// chooseInactiveVoter prefers a silent voter to one that still answers, which keeps the quorum.
-func (plan *planner) chooseInactiveVoter(set *pb.ReplicaSet) (chosen uint32) {
-	for _, voter := range set.Voters {
-		if !plan.isActive(voter) && (chosen == 0 || plan.reports[voter].SilentFor > plan.reports[chosen].SilentFor) {
+// chooseInactiveVoter prefers a silent voter to one that still answers, which keeps the quorum. It returns nil if all are active.
+func (plan *planner) chooseInactiveVoter(set *pb.ReplicaSet) (chosen *plannedNode) {
+	for _, number := range set.Voters {
+		if voter := plan.nodesByNumber[number]; !voter.isActive() && (chosen == nil || voter.SilentFor > chosen.SilentFor) {
 			chosen = voter
 		}
 	}
 	return chosen
 }
 
-// chooseLearner returns the eligible node outside set with the fewest replicas, or 0. A full node is the last choice.
-func (plan *planner) chooseLearner(set *pb.ReplicaSet) (chosen uint32) {
-	fullNode, hasSpace := uint32(0), false
-	for _, node := range plan.next.Nodes {
-		number := node.Number
-		if !plan.mayJoin(set, number) {
-			continue
-		}
-		if hasSpace = hasSpace || !plan.isFull(number); plan.isFull(number) {
-			fullNode = number
-		} else if plan.learnerCounts[number] < MaxLearnersPerNode && (chosen == 0 || plan.replicaCounts[number] < plan.replicaCounts[chosen]) {
-			chosen = number
-		}
-	}
-	if !hasSpace && plan.learnerCounts[fullNode] < MaxLearnersPerNode {
-		return fullNode
-	}
-	return chosen
+func (plan *planner) mayJoin(set *pb.ReplicaSet, node *plannedNode) bool {
+	return node.isEligible() && !HasReplica(set, node.Number) && !plan.blocksPuts(set, node)
 }
 
-func (plan *planner) mayJoin(set *pb.ReplicaSet, node uint32) bool {
-	return plan.isEligible(node) && !HasReplica(set, node) && !plan.blocksPuts(set, node)
-}
-
-func (plan *planner) isFull(node uint32) bool { return plan.reports[node].IsFull }
-
-func (plan *planner) assignLearner(set *pb.ReplicaSet, learner, replacedVoter uint32) {
-	set.Learner, set.ReplacedVoter, set.LearnerVersion = learner, replacedVoter, plan.next.Version
+func (plan *planner) assignLearner(chosen move) {
+	set := chosen.set
+	set.Learner, set.LearnerVersion = chosen.learner.Number, plan.next.Version
+	if chosen.replaced != nil {
+		set.ReplacedVoter = chosen.replaced.Number
+	}
 	if len(set.UncopiedVoters) > 0 {
 		set.UncopiedVersion = plan.next.Version // Until they know of this learner, they may take puts that it omits.
 	}
-	plan.countLearner(set)
-}
-
-// balanceReplicas moves a replica if that narrows the difference between two nodes. It leaves sets
-// with a silent voter alone.
-func (plan *planner) balanceReplicas() {
-	for _, set := range plan.shardSets {
-		if set.Learner != 0 || slices.ContainsFunc(set.Voters, func(voter uint32) bool { return !plan.isEligible(voter) }) {
-			continue
-		}
-		fullest := slices.MaxFunc(set.Voters, func(left, right uint32) int {
-			return plan.replicaCounts[left] - plan.replicaCounts[right]
-		})
-		if learner := plan.chooseLearner(set); learner != 0 && !plan.isFull(learner) && plan.replicaCounts[fullest]-plan.replicaCounts[learner] >= 2 {
-			plan.assignLearner(set, learner, fullest)
-		}
+	if set != plan.next.MapGroup {
+		plan.countVoters(set.Voters, -1)
+		plan.countVoters(ListTargetVoters(set), +1)
+		plan.countLearner(set)
 	}
 }
 
@@ -253,7 +369,7 @@ func (plan *planner) balanceLeaders() {
 	for _, set := range plan.next.Shards {
 		for index, voter := range set.Voters {
 			preferred := set.Voters[0]
-			if plan.isEligible(voter) && (!plan.isActive(preferred) || leaderCounts[preferred]-leaderCounts[voter] >= 2) {
+			if plan.nodesByNumber[voter].isEligible() && (!plan.nodesByNumber[preferred].isActive() || leaderCounts[preferred]-leaderCounts[voter] >= 2) {
 				set.Voters[0], set.Voters[index] = voter, preferred
 				leaderCounts[preferred]--
 				leaderCounts[voter]++
@@ -262,14 +378,8 @@ func (plan *planner) balanceLeaders() {
 	}
 }
 
-func (plan *planner) isActive(node uint32) bool {
-	return FindNode(plan.next, node).State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE
+func (node *plannedNode) isActive() bool {
+	return node.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE
 }
 
-func (plan *planner) isEligible(node uint32) bool {
-	return plan.isActive(node) && plan.isLive(node)
-}
-
-func (plan *planner) isLive(node uint32) bool {
-	return !plan.reports[node].IsUnknown && plan.reports[node].SilentFor < LivenessTimeout
-}
+func (node *plannedNode) isEligible() bool { return node.isActive() && node.isLive() }

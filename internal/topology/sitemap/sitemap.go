@@ -6,9 +6,10 @@
 //
 // Invariants:
 //   - A pb.SiteMap is immutable once it is shared. A change makes a copy with the next version.
-//   - A shard has two independent replica sets: its Raft group, and its extent set.
+//   - The Raft group of each shard has a replica set, and independently each extent group (block.Group) has one, its extent set.
+//   - Only the replacement of an inactive voter can put two replicas of a set into one rack.
 //   - A replica set changes by one node at a time, and a voter is replaced only by a learner that
-//     has reported that it holds the group's state, or every extent of the shard that not just its uncopied voters have.
+//     has reported that it holds the group's state, or every extent of the group that not just its uncopied voters have.
 //   - Leader hints are not part of the map and never decide safety.
 package sitemap
 
@@ -18,6 +19,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
@@ -28,45 +30,7 @@ const (
 	MapGroup = fragment.MaxShardCount
 	// ReplicaCount is the number of voters of each group at a site with at least that many nodes.
 	ReplicaCount = 3
-	// maxRingDistance keeps the initial replicas of a group near each other. A node exchanges Raft
-	// heartbeats with each node that it shares a group with, so their number decides its idle cost.
-	maxRingDistance = 4
 )
-
-// BuildInitial returns version 0 of the map of site, which must be in config. It depends only on
-// the nodes that the site had at its first start, so every process derives the same map.
-func BuildInitial(config *cluster.Config, site uint32) *pb.SiteMap {
-	siteMap := &pb.SiteMap{Site: site}
-	for _, node := range config.GetSite(site).Nodes {
-		if !node.IsAdded {
-			siteMap.Nodes = append(siteMap.Nodes, &pb.SiteNode{Number: node.Number})
-		}
-	}
-	sortNodes(siteMap)
-	nodeCount, shardCount := len(siteMap.Nodes), int(config.ShardCount)
-	remainder := shardCount % nodeCount
-	for shard := range shardCount - remainder {
-		siteMap.Shards = append(siteMap.Shards, buildReplicaSet(siteMap.Nodes, shard, shard/nodeCount))
-	}
-	// The last round has fewer shards than nodes, so it is spaced evenly around the ring.
-	for index := range remainder {
-		siteMap.Shards = append(siteMap.Shards, buildReplicaSet(siteMap.Nodes, index*nodeCount/remainder, 0))
-	}
-	siteMap.MapGroup = buildReplicaSet(siteMap.Nodes, nodeCount-1, 0)
-	return siteMap
-}
-
-// buildReplicaSet picks the followers among the nodes that follow the leader on a ring. Their
-// distances change with round, so that several nodes share the load of a failed one.
-func buildReplicaSet(nodes []*pb.SiteNode, leaderIndex, round int) *pb.ReplicaSet {
-	nodeCount := len(nodes)
-	set := &pb.ReplicaSet{Voters: []uint32{nodes[leaderIndex%nodeCount].Number}}
-	for follower := range min(ReplicaCount, nodeCount) - 1 {
-		distance := 1 + (round*(ReplicaCount-1)+follower)%min(maxRingDistance, nodeCount-1)
-		set.Voters = append(set.Voters, nodes[(leaderIndex+distance)%nodeCount].Number)
-	}
-	return set
-}
 
 func sortNodes(siteMap *pb.SiteMap) {
 	slices.SortFunc(siteMap.Nodes, func(left, right *pb.SiteNode) int { return cmp.Compare(left.Number, right.Number) })
@@ -136,21 +100,16 @@ func GetReplicaSet(siteMap *pb.SiteMap, group uint32) *pb.ReplicaSet {
 	return siteMap.Shards[group]
 }
 
-// GetExtentSet returns the nodes that store the extents of shard, or nil if siteMap has no such shard.
-func GetExtentSet(siteMap *pb.SiteMap, shard uint32) *pb.ReplicaSet {
-	switch {
-	case shard >= uint32(len(siteMap.Shards)):
-		return nil
-	case len(siteMap.ExtentSets) == 0:
-		return siteMap.Shards[shard]
-	default:
-		return siteMap.ExtentSets[shard]
-	}
-}
-
-// StoresGroup reports whether siteMap assigns the state or the extents of group to node.
+// StoresGroup reports whether siteMap assigns the state of group, or any extents of that shard, to node.
 func StoresGroup(siteMap *pb.SiteMap, group, node uint32) bool {
-	return HasReplica(GetReplicaSet(siteMap, group), node) || group != MapGroup && HasReplica(GetExtentSet(siteMap, group), node)
+	if group != MapGroup {
+		for index := int(group); index < len(siteMap.ExtentSets); index += len(siteMap.Shards) {
+			if HasReplica(siteMap.ExtentSets[index], node) {
+				return true
+			}
+		}
+	}
+	return HasReplica(GetReplicaSet(siteMap, group), node)
 }
 
 // HasReplica reports whether node is a voter, an uncopied voter or the learner of set.
@@ -172,7 +131,7 @@ func ListTargetVoters(set *pb.ReplicaSet) []uint32 {
 
 // Validate checks that every replica set of siteMap names distinct nodes of the site.
 func Validate(siteMap *pb.SiteMap) error {
-	if setCount := len(siteMap.ExtentSets); setCount != 0 && setCount != len(siteMap.Shards) {
+	if setCount := len(siteMap.ExtentSets); setCount != 0 && setCount != len(siteMap.Shards)<<min(GetSplitCount(siteMap), block.MaxSplitCount) {
 		return fmt.Errorf("site map version %d has %d extent sets for %d shards", siteMap.Version, setCount, len(siteMap.Shards))
 	}
 	for _, group := range ListGroups(siteMap) {
@@ -180,9 +139,9 @@ func Validate(siteMap *pb.SiteMap) error {
 			return fmt.Errorf("site map version %d: group %d %w", siteMap.Version, group, err)
 		}
 	}
-	for shard, set := range siteMap.ExtentSets {
+	for index, set := range siteMap.ExtentSets {
 		if err := validateSet(siteMap, set); err != nil {
-			return fmt.Errorf("site map version %d: extent set %d %w", siteMap.Version, shard, err)
+			return fmt.Errorf("site map version %d: extent set %d %w", siteMap.Version, index, err)
 		}
 	}
 	return nil

@@ -46,8 +46,10 @@ func runPlannerWithCopies(t rapid.TB, siteMap *pb.SiteMap, silentNodes map[uint3
 		}
 		for _, group := range ListGroups(siteMap) {
 			addReady(group, GetReplicaSet(siteMap, group), false)
+		}
+		for group, set := range ListExtentSets(siteMap) {
 			if finishesCopies {
-				addReady(group, GetExtentSet(siteMap, group), true)
+				addReady(group, set, true)
 			}
 		}
 		next := Plan(siteMap, reports, testReplacementTimeout)
@@ -65,18 +67,21 @@ func checkStep(t rapid.TB, previous, next *pb.SiteMap) {
 	if err := Validate(next); err != nil {
 		t.Fatal(err)
 	}
-	for _, getSet := range []func(*pb.SiteMap, uint32) *pb.ReplicaSet{GetReplicaSet, GetExtentSet} {
-		for _, group := range ListGroups(next) {
-			before, after := getSet(previous, group), getSet(next, group)
-			if len(after.GetVoters()) < len(before.GetVoters()) {
-				t.Fatalf("group %d lost a voter: %v, then %v", group, before, after)
-			}
-			for _, voter := range after.GetVoters() {
-				if !HasReplica(before, voter) {
-					t.Fatalf("node %d became a voter of group %d without being its learner", voter, group)
-				}
+	checkSet := func(group uint32, before, after *pb.ReplicaSet) {
+		if len(after.Voters) < len(before.Voters) {
+			t.Fatalf("group %d lost a voter: %v, then %v", group, before, after)
+		}
+		for _, voter := range after.Voters {
+			if !HasReplica(before, voter) {
+				t.Fatalf("node %d became a voter of group %d without being its learner", voter, group)
 			}
 		}
+	}
+	for _, group := range ListGroups(next) {
+		checkSet(group, GetReplicaSet(previous, group), GetReplicaSet(next, group))
+	}
+	for group, set := range ListExtentSets(next) {
+		checkSet(group, GetExtentSet(previous, group), set)
 	}
 }
 

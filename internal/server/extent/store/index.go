@@ -18,7 +18,7 @@ const (
 	prefixEviction    = 'e' // sequence -> ExtentLogEntry
 	prefixReused      = 'u' // sequence -> ExtentLogEntry
 	prefixRepair      = 'p' // extent ID -> ExtentClaim
-	prefixCursor      = 'c' // shard, node -> ExtentLogCursor
+	prefixCursor      = 'c' // extent group, node -> ExtentLogCursor
 	prefixCatchUps    = 'a' // -> ExtentCatchUps
 	prefixScan        = 'w' // Scan -> the next Extent to visit
 	prefixLiveCount   = 's' // segment -> number of replicas in it

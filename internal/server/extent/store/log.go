@@ -11,27 +11,36 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
 )
 
-// maxPageLength limits the claims that one call returns.
-const maxPageLength = 512
+const (
+	// maxPageLength limits the claims that one call returns.
+	maxPageLength = 512
+	// maxVisitedEntryCount limits the work of one call, whose extent group may have a small part of its shard's entries.
+	maxVisitedEntryCount = 16 * maxPageLength
+)
 
-// ListLog returns the replicas of cursor.Shard that were put or touched after cursor. It stops at
+// ListLog returns the replicas of cursor.Group that were put or touched after cursor. It stops at
 // the first entry that is younger than minAge. A cursor of an unknown incarnation lists from the start.
+// The log of an extent group is a selection from that of its shard, so a split changes no row.
 func (store *Store) ListLog(cursor *pb.ExtentLogCursor, minAge time.Duration) (*pb.ExtentLogPage, error) {
-	shard, lastSequence := uint64(cursor.Shard), store.GetState().LastSequence
-	next := &pb.ExtentLogCursor{Shard: cursor.Shard, Incarnation: store.identity.Incarnation, Sequence: lastSequence}
+	group, lastSequence := block.DecodeGroup(cursor.Group, store.config.ShardCount), store.GetState().LastSequence
+	next := &pb.ExtentLogCursor{Group: cursor.Group, Incarnation: store.identity.Incarnation, Sequence: lastSequence}
 	page := &pb.ExtentLogPage{Cursor: next}
 	start := min(store.resolveCursor(cursor), lastSequence)
 	if start == lastSequence {
 		return page, nil
 	}
+	shard, visitedCount := uint64(group.Index%store.config.ShardCount), 0
 	err := rows.Visit(store.index, rows.MakeKey(prefixLog, shard, start+1), rows.MakeKey(prefixLog, shard, lastSequence+1), func(key []byte, entry *pb.ExtentLogEntry) bool {
-		page.HasMore = len(page.Claims) == maxPageLength
+		page.HasMore = len(page.Claims) == maxPageLength || visitedCount == maxVisitedEntryCount
+		visitedCount++
 		// The absolute value keeps a wall clock that was set back from blocking the log.
 		if page.HasMore || clock.GetWallTime().Sub(time.Unix(0, entry.TimeNs)).Abs() < minAge {
 			next.Sequence = rows.GetKeyValue(key, 1) - 1
 			return false
 		}
-		page.Claims = append(page.Claims, entry.Claim)
+		if group.Contains(block.GetID(entry.Claim.Extent)) {
+			page.Claims = append(page.Claims, entry.Claim)
+		}
 		return true
 	})
 	if pebble.IsCorruptionError(err) {
@@ -53,26 +62,28 @@ func (store *Store) resolveCursor(cursor *pb.ExtentLogCursor) uint64 {
 	return 0
 }
 
-// GetCursor returns how far this store has copied the log of shard at node.
-func (store *Store) GetCursor(shard, node uint32) (*pb.ExtentLogCursor, error) {
-	cursor := &pb.ExtentLogCursor{Shard: shard}
-	_, err := rows.Get(store.index, rows.MakeKey(prefixCursor, uint64(shard), uint64(node)), cursor)
+// GetCursor returns how far this store has copied the log of group at node.
+func (store *Store) GetCursor(group, node uint32) (*pb.ExtentLogCursor, error) {
+	cursor := &pb.ExtentLogCursor{Group: group}
+	_, err := rows.Get(store.index, rows.MakeKey(prefixCursor, uint64(group), uint64(node)), cursor)
 	return cursor, err
 }
 
 // SetCursor records the value for GetCursor. It never outlives an earlier update in a crash.
 func (store *Store) SetCursor(node uint32, cursor *pb.ExtentLogCursor) error {
 	return store.updateIndex(func(update *indexUpdate) {
-		update.SetRow(rows.MakeKey(prefixCursor, uint64(cursor.Shard), uint64(node)), cursor)
+		update.SetRow(rows.MakeKey(prefixCursor, uint64(cursor.Group), uint64(node)), cursor)
 	})
 }
 
-// ResetCursors deletes the cursors of shard.
-func (store *Store) ResetCursors(shard uint32) error {
+// ResetCursors deletes the cursors that may have passed an extent of the group with this number, also those from before a split.
+func (store *Store) ResetCursors(number uint32) error {
+	group := block.DecodeGroup(number, store.config.ShardCount)
 	return store.updateIndex(func(update *indexUpdate) {
-		start, end := rows.MakeKey(prefixCursor, uint64(shard)), rows.MakeKey(prefixCursor, uint64(shard)+1)
-		update.RecordError(rows.Visit(store.index, start, end, func(key []byte, _ *pb.ExtentLogCursor) bool {
-			update.DeleteRow(key)
+		update.RecordError(rows.Visit(store.index, rows.MakeKey(prefixCursor), rows.MakeKey(prefixCursor+1), func(key []byte, cursor *pb.ExtentLogCursor) bool {
+			if group.Overlaps(block.DecodeGroup(cursor.Group, store.config.ShardCount)) {
+				update.DeleteRow(key)
+			}
 			return true
 		}))
 	})

@@ -11,7 +11,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
 )
 
-// rebuiltLog is the log of one shard up to lastSequence, as its replica rows gave it. It may have replicas that were freed since.
+// rebuiltLog is the log of one group up to lastSequence, as its replica rows gave it. It may have replicas that were freed since.
 type rebuiltLog struct {
 	lastSequence uint64
 	// replicas is sorted by sequence.
@@ -21,20 +21,20 @@ type rebuiltLog struct {
 // rebuiltLogs stands in for the logs with a damaged row. A node that is being rebuilt needs them to the end.
 type rebuiltLogs struct {
 	mutex   sync.Mutex
-	byShard map[uint32]rebuiltLog
+	byGroup map[uint32]rebuiltLog
 }
 
 // listRebuiltLog replaces the content of page by the entries after the sequence start, whatever their age.
 func (store *Store) listRebuiltLog(page *pb.ExtentLogPage, start uint64) error {
-	logs, shard := &store.rebuiltLogs, page.Cursor.Shard
+	logs, group := &store.rebuiltLogs, page.Cursor.Group
 	lastSequence := store.GetState().LastSequence
 	logs.mutex.Lock()
 	defer logs.mutex.Unlock()
-	log := logs.byShard[shard]
+	log := logs.byGroup[group]
 	if start >= log.lastSequence {
 		log = rebuiltLog{lastSequence: lastSequence}
 		err := rows.Visit(store.index, rows.MakeKey(prefixReplica), rows.MakeKey(prefixReplica+1), func(_ []byte, replica *pb.ExtentReplica) bool {
-			if !replica.IsDemoted && replica.Sequence <= lastSequence && block.GetID(replica.Claim.Extent).GetShard(store.config.ShardCount) == shard {
+			if !replica.IsDemoted && replica.Sequence <= lastSequence && block.DecodeGroup(group, store.config.ShardCount).Contains(block.GetID(replica.Claim.Extent)) {
 				log.replicas = append(log.replicas, replica)
 			}
 			return true
@@ -43,10 +43,10 @@ func (store *Store) listRebuiltLog(page *pb.ExtentLogPage, start uint64) error {
 			return err
 		}
 		slices.SortFunc(log.replicas, func(a, b *pb.ExtentReplica) int { return cmp.Compare(a.Sequence, b.Sequence) })
-		if logs.byShard == nil {
-			logs.byShard = map[uint32]rebuiltLog{}
+		if logs.byGroup == nil {
+			logs.byGroup = map[uint32]rebuiltLog{}
 		}
-		logs.byShard[shard] = log
+		logs.byGroup[group] = log
 	}
 	remaining := log.replicas[sort.Search(len(log.replicas), func(index int) bool { return log.replicas[index].Sequence > start }):]
 	page.Claims, page.Cursor.Sequence = nil, log.lastSequence

@@ -1,0 +1,41 @@
+package sitemap
+
+import (
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// RackTable has the failure domains of one site map.
+type RackTable struct {
+	racks map[uint32]string
+	// domainCount counts the racks, and the nodes without one, except for draining nodes.
+	domainCount int
+}
+
+// NewRackTable returns the failure domains of siteMap.
+func NewRackTable(siteMap *pb.SiteMap) RackTable {
+	table, isCounted := RackTable{racks: map[uint32]string{}}, map[string]bool{}
+	for _, node := range siteMap.GetNodes() {
+		table.racks[node.Number] = node.Rack
+		if node.State != pb.SiteNodeState_SITE_NODE_STATE_DRAINING && (node.Rack == "" || !isCounted[node.Rack]) {
+			table.domainCount, isCounted[node.Rack] = table.domainCount+1, true
+		}
+	}
+	return table
+}
+
+// FindViolation returns a rack and its voters of set, if those are several although the site has a failure domain without any.
+// Otherwise the rack is empty.
+func (table RackTable) FindViolation(set *pb.ReplicaSet) (rack string, nodes []uint32) {
+	for _, voter := range set.GetVoters() {
+		rack = table.racks[voter]
+		nodes = slices.DeleteFunc(slices.Clone(set.Voters), func(other uint32) bool { return table.racks[other] != rack })
+		usedDomainCount := len(set.Voters) - len(nodes) + 1
+		if rack != "" && len(nodes) > 1 && usedDomainCount < table.domainCount {
+			slices.Sort(nodes)
+			return rack, nodes
+		}
+	}
+	return "", nil
+}
