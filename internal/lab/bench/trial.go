@@ -21,6 +21,9 @@ import (
 // its flags and its output can only gain fields.
 const TrialCommand = "trial"
 
+// minWarmDuration keeps one garbage collection or preemption from deciding the ratio of a fast measurement.
+const minWarmDuration = 300 * time.Millisecond
+
 // TrialOptions selects one execution of a regression case on a running simulation.
 type TrialOptions struct {
 	// Case is an element of ListRegressionCases.
@@ -142,19 +145,24 @@ func (t *trial) getMountPath(store fileStore, name string) string {
 func (t *trial) scaleCount(count int) int { return max(1, int(float64(count)*t.Scale)) }
 
 // measure records the time and the counts of run, which passes its operations to timeCall.
-func (t *trial) measure(name string, run func() error) error {
+func (t *trial) measure(name string, run func() error) error { return t.measureMean(name, 0, run) }
+
+// measureMean repeats run until minDuration has passed, and records the mean time and counts.
+func (t *trial) measureMean(name string, minDuration time.Duration, run func() error) error {
 	before, err := readCounts(t.ctx, t.status)
 	if err != nil {
 		return err
 	}
 	t.slowestCall = 0
-	start := time.Now()
-	if err := run(); err != nil {
-		return fmt.Errorf("%s: %w", name, err)
+	start, runCount := time.Now(), 0.0
+	for ; runCount == 0 || time.Since(start) < minDuration; runCount++ {
+		if err := run(); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
 	}
-	measurement := Measurement{Name: name, Seconds: time.Since(start).Seconds(), SlowestCallSeconds: t.slowestCall.Seconds()}
+	measurement := Measurement{Name: name, Seconds: time.Since(start).Seconds() / runCount, SlowestCallSeconds: t.slowestCall.Seconds()}
 	after, err := readCounts(t.ctx, t.status)
-	measurement.Counts = after.subtractCounts(before)
+	measurement.Counts = after.computeMeanIncrease(before, runCount)
 	t.measurements = append(t.measurements, measurement)
 	return err
 }
@@ -176,12 +184,19 @@ func (t *trial) measureCall(name string, call func() error) error {
 
 // measureRepeated measures callCount operations, one after another.
 func (t *trial) measureRepeated(name string, callCount int, call func(index int) error) error {
-	return t.measure(name, func() (err error) {
-		for index := 0; index < callCount && err == nil; index++ {
-			err = t.timeCall(func() error { return call(index) })
-		}
-		return err
-	})
+	return t.measure(name, func() error { return t.repeatCall(callCount, call) })
+}
+
+// measureWarm is measureRepeated for operations that take as long when they are all repeated.
+func (t *trial) measureWarm(name string, callCount int, call func(index int) error) error {
+	return t.measureMean(name, minWarmDuration, func() error { return t.repeatCall(callCount, call) })
+}
+
+func (t *trial) repeatCall(callCount int, call func(index int) error) (err error) {
+	for index := 0; index < callCount && err == nil; index++ {
+		err = t.timeCall(func() error { return call(index) })
+	}
+	return err
 }
 
 // runCalls passes each file to call, on threadCount threads.

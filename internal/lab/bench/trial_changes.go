@@ -84,9 +84,10 @@ func (t *trial) runWrites() error {
 	formatLine := func(index int) []byte { return fmt.Appendf(nil, "%063d\n", index) }
 	var expected []byte
 	err := t.useFile(t.owner[0], logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, func(file storedFile) error {
-		return t.measureRepeated("appends", lineCount, func(index int) error {
-			expected = append(expected, formatLine(index)...)
-			return writeContent(file, formatLine(index))
+		return t.measureWarm("appends", lineCount, func(index int) error {
+			line := formatLine(index)
+			expected = append(expected, line...)
+			return writeContent(file, line)
 		})
 	})
 	if err != nil {

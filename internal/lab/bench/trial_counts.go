@@ -67,10 +67,10 @@ func (counts Counts) addProcess(ctx context.Context, kind sim.ProcessKind, proce
 	return nil
 }
 
-func (counts Counts) subtractCounts(earlier Counts) Counts {
+func (counts Counts) computeMeanIncrease(earlier Counts, runCount float64) Counts {
 	difference := Counts{}
 	for key, count := range counts {
-		difference[key] = roundValue(count - earlier[key])
+		difference[key] = roundValue((count - earlier[key]) / runCount)
 	}
 	return difference
 }

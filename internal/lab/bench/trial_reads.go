@@ -18,8 +18,6 @@ var (
 const (
 	// missingNameCount is the number of failed lookups before each open, as of a search path.
 	missingNameCount = 3
-	// warmPassCount repeats the fast cases until they are long enough to time.
-	warmPassCount = 4
 	// workingSetDelay exceeds the pause after which a mount stores a working set.
 	workingSetDelay = 3500 * time.Millisecond
 )
@@ -34,10 +32,15 @@ func (t *trial) runListings() error {
 	for _, file := range files {
 		sizes[file.GetPath("")] = file.GetSize()
 	}
-	measureListing := func(name string, store fileStore, passCount int) error {
-		return t.measureRepeated(name, passCount, func(int) error { return t.verifyListing(store, sizes) })
-	}
-	return errors.Join(measureListing("cold", t.owner[1], 1), measureListing("warm", t.owner[1], 5*warmPassCount), measureListing("remote", t.remote[0], 1))
+	return t.measureReads(func(store fileStore) error { return t.verifyListing(store, sizes) })
+}
+
+// measureReads measures read at the owner's site, first cold and then warm, and at the other site.
+func (t *trial) measureReads(read func(fileStore) error) error {
+	return errors.Join(
+		t.measureCall("cold", func() error { return read(t.owner[1]) }),
+		t.measureWarm("warm", 1, func(int) error { return read(t.owner[1]) }),
+		t.measureCall("remote", func() error { return read(t.remote[0]) }))
 }
 
 func (t *trial) verifyListing(store fileStore, sizes map[string]int64) error {
@@ -66,17 +69,17 @@ func (t *trial) writeScene() ([]shotbench.File, error) {
 	return shuffleItems(rand.New(rand.NewPCG(t.Seed, 1)), files)[:(len(files)+1)/2], err
 }
 
-// measureLoad opens the files one after another, each after failed lookups.
-func (t *trial) measureLoad(name string, store fileStore, files []shotbench.File, passCount int) error {
-	return t.measureRepeated(name, passCount*len(files), func(index int) error {
-		file := files[index%len(files)]
+// newLoader returns a function that reads a file of a scene after failed lookups.
+func (t *trial) newLoader(store fileStore, files []shotbench.File) func(index int) error {
+	return func(index int) error {
+		file := files[index]
 		for number := range missingNameCount {
 			if err := t.verifyMissing(store, fmt.Sprintf("%s.%c", file.GetPath(t.root), 'a'+number)); err != nil {
 				return err
 			}
 		}
 		return t.verifyFile(store, t.root, file)
-	})
+	}
 }
 
 // runLoads loads a scene that no site has loaded.
@@ -86,9 +89,9 @@ func (t *trial) runLoads() error {
 		return err
 	}
 	return errors.Join(
-		t.measureLoad("unseen", t.remote[0], files, 1),
-		t.measureLoad("second-mount", t.remote[1], files, 1),
-		t.measureLoad("warm", t.remote[0], files, warmPassCount))
+		t.measureRepeated("unseen", len(files), t.newLoader(t.remote[0], files)),
+		t.measureRepeated("second-mount", len(files), t.newLoader(t.remote[1], files)),
+		t.measureWarm("warm", len(files), t.newLoader(t.remote[0], files)))
 }
 
 // runHandover loads a scene whose working set the owner's site has recorded.
@@ -97,11 +100,13 @@ func (t *trial) runHandover() error {
 	if err != nil {
 		return err
 	}
-	if err := t.measureLoad("at-owner", t.owner[1], files, 1); err != nil {
+	if err := t.measureRepeated("at-owner", len(files), t.newLoader(t.owner[1], files)); err != nil {
 		return err
 	}
 	sleepUntil(t.ctx, time.Now().Add(workingSetDelay))
-	return errors.Join(t.measureLoad("cold", t.remote[0], files, 1), t.measureLoad("warm", t.remote[0], files, warmPassCount))
+	return errors.Join(
+		t.measureRepeated("cold", len(files), t.newLoader(t.remote[0], files)),
+		t.measureWarm("warm", len(files), t.newLoader(t.remote[0], files)))
 }
 
 // runStreams reads one large file.
@@ -110,8 +115,5 @@ func (t *trial) runStreams() error {
 	if err != nil {
 		return err
 	}
-	measureRead := func(name string, store fileStore, passCount int) error {
-		return t.measureRepeated(name, passCount, func(int) error { return t.verifyFile(store, t.root, files[0]) })
-	}
-	return errors.Join(measureRead("cold", t.owner[1], 1), measureRead("warm", t.owner[1], warmPassCount), measureRead("remote", t.remote[0], 1))
+	return t.measureReads(func(store fileStore) error { return t.verifyFile(store, t.root, files[0]) })
 }
