@@ -30,3 +30,7 @@ namespace cannot be cloned, but counts as reachable: a container that keeps its 
 - A 32-bit program has a thread ID, but its system call is not decoded.
 - A process outside the PID namespace can read through a descriptor that it has received. Its writes and locks are refused.
 - Behind Samba, the mount sees smbd.
+
+## Cost
+
+Each open retains the root once more. An open and close took 161, 178 and 180 µs before, and 154, 190 and 171 µs after, alternately on 3 cores of a shared machine.

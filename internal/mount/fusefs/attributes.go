@@ -196,7 +196,7 @@ func (fs *fileSystem) getStatistics(request request) error {
 	*fusedev.NewOutput[fuse.StatfsOut](request.Request) = fuse.StatfsOut{
 		Bsize: blockSize, Frsize: blockSize, NameLen: fragment.MaxNameLength,
 		Blocks: totalBlocks, Bfree: freeBlocks, Bavail: freeBlocks,
-		Files: totalBlocks, Ffree: freeBlocks, // Only space limits the number of files.
+		Files: statistics.FragmentCount + freeBlocks, Ffree: freeBlocks, // Only space limits the number of files.
 	}
 	return err
 }

@@ -62,6 +62,8 @@ type Listing struct {
 // Statistics is the capacity of the mount's site.
 type Statistics struct {
 	CapacityBytes, AvailableBytes uint64
+	// FragmentCount counts the files and directories that the site owns.
+	FragmentCount uint64
 }
 
 // Name is one name of a directory.

@@ -187,7 +187,10 @@ func (volume *Volume) GetStatistics(ctx context.Context) (Statistics, error) {
 	if err != nil {
 		return Statistics{}, fmt.Errorf("query the site's capacity: %w: %w", syscall.EHOSTUNREACH, err)
 	}
-	return Statistics{CapacityBytes: capacity.GetTotalBytes(), AvailableBytes: capacity.GetAvailableBytes()}, nil
+	// Inodes and small files have already lowered the free space of the disks, and with it the space for extents.
+	return Statistics{
+		CapacityBytes: capacity.GetTotalBytes() + capacity.GetFragmentBytes(), AvailableBytes: capacity.GetAvailableBytes(), FragmentCount: capacity.GetFragmentCount(),
+	}, nil
 }
 
 // CacheCounts has the hits and misses of a Volume's caches.

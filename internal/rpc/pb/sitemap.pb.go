@@ -1457,8 +1457,12 @@ type Capacity struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	TotalBytes     uint64                 `protobuf:"varint,1,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	AvailableBytes uint64                 `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// fragment_count counts the owned files and directories. fragment_bytes is the size of their inodes
+	// and inline content, which the state database stores and total_bytes therefore lacks.
+	FragmentCount uint64 `protobuf:"varint,100,opt,name=fragment_count,json=fragmentCount,proto3" json:"fragment_count,omitempty"`
+	FragmentBytes uint64 `protobuf:"varint,101,opt,name=fragment_bytes,json=fragmentBytes,proto3" json:"fragment_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Capacity) Reset() {
@@ -1501,6 +1505,20 @@ func (x *Capacity) GetTotalBytes() uint64 {
 func (x *Capacity) GetAvailableBytes() uint64 {
 	if x != nil {
 		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *Capacity) GetFragmentCount() uint64 {
+	if x != nil {
+		return x.FragmentCount
+	}
+	return 0
+}
+
+func (x *Capacity) GetFragmentBytes() uint64 {
+	if x != nil {
+		return x.FragmentBytes
 	}
 	return 0
 }
@@ -1690,11 +1708,13 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x0flearner_version\x18\x02 \x01(\x04R\x0elearnerVersion\x12\"\n" +
 	"\ris_extent_set\x18\x03 \x01(\bR\visExtentSet\x12)\n" +
 	"\x10uncopied_version\x18\x04 \x01(\x04R\x0funcopiedVersion\x12&\n" +
-	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\"T\n" +
+	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\"\xa2\x01\n" +
 	"\bCapacity\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
-	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\"6\n" +
+	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12%\n" +
+	"\x0efragment_count\x18d \x01(\x04R\rfragmentCount\x12%\n" +
+	"\x0efragment_bytes\x18e \x01(\x04R\rfragmentBytes\"6\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +

@@ -424,6 +424,8 @@ func (m *Capacity) CloneVT() *Capacity {
 	r := new(Capacity)
 	r.TotalBytes = m.TotalBytes
 	r.AvailableBytes = m.AvailableBytes
+	r.FragmentCount = m.FragmentCount
+	r.FragmentBytes = m.FragmentBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1686,6 +1688,20 @@ func (m *Capacity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FragmentBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FragmentBytes))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.FragmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FragmentCount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.AvailableBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableBytes))
 		i--
@@ -2246,6 +2262,12 @@ func (m *Capacity) SizeVT() (n int) {
 	}
 	if m.AvailableBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableBytes))
+	}
+	if m.FragmentCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FragmentCount))
+	}
+	if m.FragmentBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FragmentBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5313,6 +5335,44 @@ func (m *Capacity) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AvailableBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FragmentCount", wireType)
+			}
+			m.FragmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FragmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FragmentBytes", wireType)
+			}
+			m.FragmentBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FragmentBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8514,6 +8574,44 @@ func (m *Capacity) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AvailableBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FragmentCount", wireType)
+			}
+			m.FragmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FragmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FragmentBytes", wireType)
+			}
+			m.FragmentBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FragmentBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

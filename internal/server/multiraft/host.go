@@ -282,6 +282,17 @@ func (host *Host) ViewState(group uint32, view func(kv.Reader)) {
 	host.store.ViewGroup(group, func(_ *pb.RaftReplicaState, rows kv.Reader) { view(rows) })
 }
 
+// ScanState is pebblestore.View.ScanValues on a snapshot of the rows of group. It calls onSnapshot once it has that. It must precede Close.
+func (host *Host) ScanState(group uint32, onSnapshot func(), prefix []byte, isSelected func(key []byte) bool, visit func(value []byte) bool) error {
+	view, _, err := host.store.OpenView(group)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	onSnapshot()
+	return view.ScanValues(prefix, isSelected, visit)
+}
+
 // StartFlush starts to write the database's memory table, after which compactions can free deleted rows.
 func (host *Host) StartFlush() { host.store.StartFlush() }
 

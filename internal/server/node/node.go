@@ -125,6 +125,8 @@ type Node struct {
 	// replicas is indexed by shard. An element is set when the node first holds that replica.
 	replicas   []atomic.Pointer[shardReplica]
 	mapReplica atomic.Pointer[mapReplica]
+	// countRequested wakes runUsageCounts.
+	countRequested chan struct{}
 
 	// services use host and stop before it. applications are used by host and stop after it.
 	services, applications sync.WaitGroup
@@ -139,7 +141,8 @@ type Node struct {
 // Start opens the data directory and starts to serve. It does not wait for other nodes.
 func Start(config Config) (_ *Node, err error) {
 	node := &Node{
-		clusterFile: config.Cluster, relayPolicy: cmp.Or(config.RelayPolicy, relay.DefaultPolicy), logger: config.Logger, startedAt: clock.Now(), mapOffered: make(chan struct{}, 1),
+		countRequested: make(chan struct{}, 1),
+		clusterFile:    config.Cluster, relayPolicy: cmp.Or(config.RelayPolicy, relay.DefaultPolicy), logger: config.Logger, startedAt: clock.Now(), mapOffered: make(chan struct{}, 1),
 		replicas: make([]atomic.Pointer[shardReplica], config.Cluster.ShardCount), failure: make(chan error, 1),
 		cacheBudget:      shard.CacheBudget{MaxBytes: cmp.Or(config.MetadataCacheBytes, DefaultMetadataCacheBytes)},
 		paging:           config.Paging,
@@ -303,6 +306,7 @@ func (node *Node) startServices(config *Config) error {
 	node.services.Go(func() { node.announcer.runSender(ctx) })
 	node.services.Go(func() { node.runMaintenance(ctx) })
 	node.services.Go(func() { node.admission.runLoop(ctx) })
+	node.services.Go(func() { node.runUsageCounts(ctx) })
 	node.services.Go(func() { node.exitAfterDamage(ctx) })
 	return nil
 }

@@ -55,6 +55,9 @@ type shardReplica struct {
 	// endedTerms sums the counters of earlier leaders. status is that of publishStatus, or nil; any goroutine may read it.
 	endedTerms shard.Status
 	status     atomic.Pointer[shard.Status]
+	// usage lacks the rows from before the last Reload until runUsageCounts has cleared needsCount and added them.
+	usage      state.Usage
+	needsCount atomic.Bool
 }
 
 func (replica *shardReplica) runLoop() {
@@ -153,7 +156,7 @@ func (replica *shardReplica) submitProposals() {
 // Apply implements multiraft.Application.
 func (replica *shardReplica) Apply(store kv.Store, index uint64, command []byte) any {
 	replica.node.prefetchThrottle.recordOtherWork(clock.Now())
-	result := state.Apply(replica.node.site, replica.number, store, index, command)
+	result := state.Apply(replica.node.site, replica.number, replica.usage.WrapStore(store), index, command)
 	replica.leaseEnds.RecordResult(result.(*state.Result), clock.Now())
 	replica.outages.RecordResult(result.(*state.Result), clock.Now())
 	replica.yieldProcessor() // The followers of a node apply their batches at the same heartbeat.
@@ -161,7 +164,10 @@ func (replica *shardReplica) Apply(store kv.Store, index uint64, command []byte)
 }
 
 // Reload implements multiraft.Application.
-func (replica *shardReplica) Reload() { replica.leaseEnds = shard.LeaseEnds{} }
+func (replica *shardReplica) Reload() {
+	replica.leaseEnds = shard.LeaseEnds{}
+	replica.requestUsageCount()
+}
 
 // SetLeadership implements multiraft.Application.
 func (replica *shardReplica) SetLeadership(term uint64, isLeader bool) {

@@ -47,7 +47,9 @@ func (node *Node) getReportedMap() *pb.SiteMap {
 
 func (node *Node) getCapacity() *pb.Capacity {
 	status := node.extents.GetStatus()
-	return &pb.Capacity{TotalBytes: uint64(status.CapacityBytes), AvailableBytes: uint64(max(0, status.AvailableBytes))}
+	capacity := &pb.Capacity{TotalBytes: uint64(status.CapacityBytes), AvailableBytes: uint64(max(0, status.AvailableBytes))}
+	capacity.FragmentCount, capacity.FragmentBytes = node.sumUsage()
+	return capacity
 }
 
 // getSiteCapacity divides the last reported capacity of the active nodes by the number of replicas.
@@ -58,8 +60,11 @@ func (node *Node) getSiteCapacity() *pb.Capacity {
 		if capacity := peers[member.Number].update.GetCapacity(); member.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
 			total.TotalBytes += capacity.GetTotalBytes() / replicaCount
 			total.AvailableBytes += capacity.GetAvailableBytes() / replicaCount
+			total.FragmentCount += capacity.GetFragmentCount()
+			total.FragmentBytes += capacity.GetFragmentBytes() / replicaCount
 		}
 	}
+	total.FragmentCount /= max(1, replicaCount)
 	return total
 }
 

@@ -57,7 +57,12 @@ func (reader *rowReader) Scan(prefix, start []byte, visit func(key, value []byte
 	reader.owner.stopOnReadError(reader.scanRows(prefix, start, visit))
 }
 
-func (reader *rowReader) scanRows(prefix, start []byte, visit func(key, value []byte) bool) (err error) {
+func (reader *rowReader) scanRows(prefix, start []byte, visit func(key, value []byte) bool) error {
+	return reader.scanSelectedRows(prefix, start, nil, visit)
+}
+
+// scanSelectedRows reads no value of a key that isSelected rejects. isSelected may be nil.
+func (reader *rowReader) scanSelectedRows(prefix, start []byte, isSelected func(key []byte) bool, visit func(key, value []byte) bool) (err error) {
 	if bytes.Compare(start, prefix) < 0 {
 		start = prefix
 	}
@@ -73,7 +78,11 @@ func (reader *rowReader) scanRows(prefix, start []byte, visit func(key, value []
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key()[keyPrefixLength:], value) {
+		key := iterator.Key()[keyPrefixLength:]
+		if isSelected != nil && !isSelected(key) {
+			continue
+		}
+		if value, err := iterator.ValueAndErr(); err != nil || !visit(key, value) {
 			return err
 		}
 	}

@@ -52,6 +52,11 @@ func (view *View) ScanRows(start []byte, visit func(key, value []byte) bool) err
 	return err
 }
 
+// ScanValues visits the values of the keys that have prefix and are selected. It returns the error of a damaged block instead of blocking.
+func (view *View) ScanValues(prefix []byte, isSelected func(key []byte) bool, visit func(value []byte) bool) error {
+	return view.scanSelectedRows(prefix, nil, isSelected, func(_, value []byte) bool { return visit(value) })
+}
+
 // Close releases the files and memory tables of the view.
 func (view *View) Close() { view.owner.stopOnReadError(view.pinned.iterator.Close()) }
 
