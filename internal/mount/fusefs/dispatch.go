@@ -43,6 +43,7 @@ type fileSystem struct {
 	mappings       *writeback.Tracker
 	internalNames  *internalNames
 	lookahead      *lookahead.Workers
+	prober         *nameProber
 	// requiredChildren maps a directoryUser to its requiredChild.
 	requiredChildren sync.Map
 	// splitWrites maps a file to its *splitWrite.
@@ -120,6 +121,8 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 	}
 	fs.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: fs.device.UseOwnMount, GetPath: fs.cache.GetKernelPath})
 	fs.device.SetRetainedEntry(fs.internalNames.directoryName, func(rootPath string) (int, error) { return fs.internalNames.openDirectory(rootPath, unix.O_PATH) })
+	fs.prober = newNameProber(fs)
+	fs.cache.SetNameProber(fs.prober)
 	fs.cache.SetBackend(cacheBackend{backend, fs})
 	return fs
 }
@@ -139,6 +142,9 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 		return volume.GetErrno(err)
 	}
 	defer release()
+	if probe := fs.prober.findProbe(request); probe != nil {
+		return volume.GetErrno(fs.prober.serveRequest(request, probe))
+	}
 	if operation.locksDirectory {
 		fs.cache.AddLocker(id, 1)
 		defer fs.cache.AddLocker(id, -1)

@@ -54,6 +54,8 @@ type memoryBackend struct {
 	// refusalTime is zero unless the mount is cut off. Reads of files then wait until it, and fail.
 	refusalTime time.Time
 	contention  Contention
+	// directoryMask has the permission bits that directories lack.
+	directoryMask uint32
 }
 
 type memoryFile struct {
@@ -118,7 +120,7 @@ func (backend *memoryBackend) checkConnection(id uint64) error {
 }
 
 func (backend *memoryBackend) getAttributesLocked(id uint64) volume.Attributes {
-	attributes := volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777, UID: uint32(syscall.Getuid()), LinkCount: 1, Expiry: backend.getExpiryLocked(id), IsSealed: fragment.IsSealed(id)}
+	attributes := volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777&^backend.directoryMask, UID: uint32(syscall.Getuid()), LinkCount: 1, Expiry: backend.getExpiryLocked(id), IsSealed: fragment.IsSealed(id)}
 	if file := backend.files[id]; file != nil {
 		attributes.Mode, attributes.Size, attributes.DataVersion = syscall.S_IFREG|file.mode, uint64(len(file.data)), file.version
 		if backend.contention.IsMutating {

@@ -77,6 +77,7 @@ func (request request) mayNeedRetry() bool {
 
 // createName replies with the entry that create adds as name.
 func (fs *fileSystem) createName(request request, name volume.Name, create func() (volume.Entry, error)) error {
+	defer fs.cache.BeginEntryChange(request.NodeId)()
 	if err := fs.beginMutation(request, name); err != nil {
 		return err
 	}
@@ -134,6 +135,7 @@ func (fs *fileSystem) readSymlink(request request) error {
 
 // removeName serves UNLINK and RMDIR.
 func (fs *fileSystem) removeName(request request) error {
+	defer fs.cache.BeginEntryChange(request.NodeId)()
 	_, name, _ := parseName[fuse.InHeader](request)
 	kernelName := request.getKernelName(name.Name)
 	child := fs.cache.EndLookups(request.Pid, kernelName)
@@ -184,6 +186,8 @@ func (fs *fileSystem) renameWithFlags(request request) error {
 func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNodeID uint64, targetName []byte, flags uint32) error {
 	target := volume.Name{Directory: fs.cache.GetFragmentID(targetNodeID)}
 	target.Name, _ = fusedev.CutName(targetName)
+	defer fs.cache.BeginEntryChange(request.NodeId)()
+	defer fs.cache.BeginEntryChange(targetNodeID)()
 	fs.cache.AddLocker(target.Directory, 1)
 	defer fs.cache.AddLocker(target.Directory, -1)
 	if targetNodeID != request.NodeId {

@@ -107,6 +107,7 @@ func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, 
 }
 
 func (fs *fileSystem) createFile(request request) error {
+	defer fs.cache.BeginEntryChange(request.NodeId)()
 	input, name, _ := parseName[fuse.CreateIn](request)
 	if err := fs.checkRepositoryCreate(request, name.Name); err != nil {
 		return err

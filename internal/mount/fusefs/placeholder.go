@@ -26,7 +26,7 @@ import (
 const (
 	// lockProbePrefix starts the names whose LOOKUP shows that the kernel has given this process a directory's lock.
 	lockProbePrefix = ".roamfs-lock-"
-	// A thread that was blocked at blockedPollCount polls in a row is taken to wait for a lock. That only chooses a placeholder.
+	// A thread that was blocked at blockedPollCount polls in a row is taken to wait for a lock.
 	blockedPollInterval = 250 * time.Microsecond
 	blockedPollCount    = 8
 )
@@ -97,10 +97,24 @@ func (fs *fileSystem) startOwnCall(makeCalls func(mountPoint string) error) *own
 			return makeCalls(mountPoint)
 		})
 		if call.err != nil && !errors.Is(call.err, syscall.ENOENT) { // The name of a probe is missing.
-			fs.logger.Debug("cannot look a name up in the own mount", "error", call.err)
+			fs.logger.Debug("a call on the own mount has failed", "error", call.err)
 		}
 	}()
 	return call
+}
+
+func (call *ownCall) isDone() bool {
+	select {
+	case <-call.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (call *ownCall) isBlocked() bool {
+	thread := call.thread.Load()
+	return thread != nil && thread.IsBlocked()
 }
 
 // waitUnlessBlocked returns the result of call, errOwnCallTimeout, or errOwnCallBlocked if call waits for a lock that the requester may hold.
@@ -111,7 +125,7 @@ func (call *ownCall) waitUnlessBlocked(timeout time.Duration) error {
 			return call.err
 		case <-time.After(blockedPollInterval):
 		}
-		if thread := call.thread.Load(); thread == nil || !thread.IsBlocked() {
+		if !call.isBlocked() {
 			blockedCount = 0
 		} else if blockedCount++; blockedCount == blockedPollCount {
 			return errOwnCallBlocked

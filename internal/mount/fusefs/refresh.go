@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -32,7 +31,9 @@ const (
 
 // permissionRefresher has the state of the calls with which this process corrects the kernel's inodes and dentries.
 type permissionRefresher struct {
-	runs singleflight.Group
+	// calls maps a key to the *ownCall in progress. callMutex guards it.
+	calls     map[string]*ownCall
+	callMutex sync.Mutex
 	// threads has the IDs of those that make the calls.
 	threads sync.Map
 	// relocations maps each temporary name to its *relocation.
@@ -85,26 +86,61 @@ func (fs *fileSystem) useOwnMount(makeCalls func(mountPoint string) error) error
 	})
 }
 
-// runOwnCalls runs makeCalls, or joins the run with the same key. It returns the result, or errOwnCallTimeout after timeout.
-func (fs *fileSystem) runOwnCalls(key string, timeout time.Duration, makeCalls func(mountPoint string) error) error {
-	done := fs.refresher.runs.DoChan(key, func() (any, error) { return nil, fs.useOwnMount(makeCalls) })
-	select {
-	case result := <-done:
-		if result.Err != nil {
-			fs.logger.Debug("cannot correct the kernel's copy of an inode", "error", result.Err)
+// joinOwnCall starts makeCalls, unless a call with the same key is in progress.
+func (fs *fileSystem) joinOwnCall(key string, makeCalls func(mountPoint string) error) *ownCall {
+	refresher := &fs.refresher
+	refresher.callMutex.Lock()
+	defer refresher.callMutex.Unlock()
+	if refresher.calls == nil {
+		refresher.calls = map[string]*ownCall{}
+	}
+	if call := refresher.calls[key]; call != nil && !call.isDone() {
+		return call
+	}
+	call := fs.startOwnCall(makeCalls)
+	refresher.calls[key] = call
+	go func() {
+		<-call.done
+		refresher.callMutex.Lock()
+		defer refresher.callMutex.Unlock()
+		if refresher.calls[key] == call {
+			delete(refresher.calls, key)
 		}
-		return result.Err
+	}()
+	return call
+}
+
+// waitForOwnCall returns the result of call, or errOwnCallTimeout after timeout.
+func (fs *fileSystem) waitForOwnCall(call *ownCall, timeout time.Duration) error {
+	select {
+	case <-call.done:
+		return call.err
 	case <-time.After(timeout):
+		if call.isBlocked() {
+			fs.cache.RecordWaitTimeout()
+		}
 		return errOwnCallTimeout
 	}
 }
 
+// runOwnCalls is joinOwnCall and then waitForOwnCall.
+func (fs *fileSystem) runOwnCalls(key string, timeout time.Duration, makeCalls func(mountPoint string) error) error {
+	return fs.waitForOwnCall(fs.joinOwnCall(key, makeCalls), timeout)
+}
+
 // refreshPermissions makes the kernel's inode nodeID have the permissions of attributes, or later ones.
 func (fs *fileSystem) refreshPermissions(nodeID uint64, attributes volume.Attributes) {
-	_ = fs.runOwnCalls(fmt.Sprint(nodeID, attributes.Mode, attributes.UID, attributes.GID), refreshTimeout, func(mountPoint string) error {
+	call := fs.joinOwnCall(fmt.Sprint(nodeID, attributes.Mode, attributes.UID, attributes.GID), func(mountPoint string) error {
 		defer fs.cache.ConfirmPermissions(nodeID, &attributes)
 		return fs.storePermissions(mountPoint, nodeID, &attributes)
 	})
+	deadline := time.Now().Add(refreshTimeout)
+	for fragment.IsDirectory(attributes.ID) && errors.Is(call.waitUnlessBlocked(time.Until(deadline)), errOwnCallBlocked) {
+		if !fs.cache.HasLocker(nodeID) {
+			return // The holder of the directory's lock is in a permission check, which may be the one that waits here.
+		}
+	}
+	_ = fs.waitForOwnCall(call, time.Until(deadline)) // It only prevents false refusals.
 }
 
 func (fs *fileSystem) storePermissions(mountPoint string, nodeID uint64, attributes *volume.Attributes) error {

@@ -34,6 +34,8 @@ type Cache struct {
 	kernel  Notifier
 	backend Backend
 	logger  *slog.Logger
+	// prober is nil before SetNameProber.
+	prober NameProber
 	// watchdog is nil if no process watches this one.
 	watchdog *watchdog.Table
 	// invalidationCount orders invalidations against the start of each Grant.
@@ -80,7 +82,8 @@ type node struct {
 	// mutatedUntil is contentionDuration after the latest own mutation of a name in the directory.
 	mutatedUntil instant
 	// lockedAt is the latest time at which no rename into the directory was between its lookups.
-	lockedAt instant
+	lockedAt      instant
+	exclusiveLock exclusiveLock
 
 	// parentNodeID is the directory under which the kernel knows a directory.
 	parentNodeID uint64

@@ -11,6 +11,7 @@
 //   - Attributes that another mount has changed are stored by the kernel only after the timeouts of the old ones.
 //   - No invalidation waits for a lease. Attributes have a notification that never blocks. Names fall back to
 //     blocking the path walks through their directory. Pages are dropped around the READ requests in progress.
+//   - No request waits for a name's timeout, although it may hold the lock that an expiration needs (admission.go).
 //   - An open file has pages, or a size below SizeMarker, only under a lease (cover.go). A closed file keeps
 //     both, and its next open compares them with the attributes.
 //   - A file that is open for reading and writing gets pages only under the write lease (stores.go).

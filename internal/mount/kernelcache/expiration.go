@@ -2,17 +2,14 @@ package kernelcache
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
-	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
-	"github.com/guhl-pictures/roamfs/internal/protocol/listing"
-	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // A name is only ever expired, which makes the kernel revalidate its dentry. Dropping the dentry, as the
@@ -20,7 +17,7 @@ import (
 //
 // Expiring a name needs the kernel's lock of its directory. Without that lock, the directory's attributes can
 // still be invalidated. Each path walk then sends a GETATTR for its permission check before it
-// reads a dentry of the directory, so withholding that reply keeps all names out of use.
+// reads a dentry of the directory, so withholding that reply keeps all names out of use (admission.go).
 
 const (
 	// expirationTimeout is how long a recall waits for an expiration before it blocks the directory.
@@ -31,8 +28,6 @@ const (
 	progressTimeout = 5 * time.Millisecond
 	// settleInterval is the period of the wait for revalidations.
 	settleInterval = time.Millisecond
-	// stallDuration outlasts the wait for revalidations. A longer wait during which no request holds the lock is a deadlock.
-	stallDuration = 2 * ReplyMargin
 )
 
 // expiration empties the names of one directory.
@@ -43,8 +38,8 @@ type expiration struct {
 	isBlocking atomic.Bool
 	// lastProgress is the latest instant at which the directory's lock was needed and not blocked on.
 	lastProgress atomic.Int64
-	// hasTimedOut states that the timeouts of the names have ended before the notifications.
-	hasTimedOut atomic.Bool
+	// probeMutex is held during probeNames.
+	probeMutex sync.Mutex
 }
 
 // invalidateDirectory returns once the kernel uses no name of nodeID that has a timeout now.
@@ -91,72 +86,6 @@ func (cache *Cache) mayBeExpiring(id uint64) bool {
 }
 
 func (running *expiration) blocksWalks() bool { return running != nil && running.isBlocking.Load() }
-
-// AdmitWalk must precede a reply with attributes, and follow the start of its Grant. For a blocked directory, it
-// returns when the names are expired, or when listDirectory shows them to be current. The expiration may be
-// waiting for this caller, because the kernel checks permissions under the directory's lock too.
-func (cache *Cache) AdmitWalk(attributes *volume.Attributes, listDirectory func(context.Context, uint64) (volume.Listing, error)) {
-	if !cache.mayBeExpiring(attributes.ID) {
-		return
-	}
-	for _, nodeID := range cache.listNodeIDs(attributes.ID) {
-		for running := cache.getExpiration(nodeID); running.blocksWalks(); running = cache.getExpiration(nodeID) {
-			if running.waitFor(progressTimeout) {
-				continue
-			}
-			// The listing may need another site, and take longer than the expiration.
-			ctx, cancel := context.WithCancel(context.Background())
-			go func() {
-				select {
-				case <-running.done:
-					cancel()
-				case <-ctx.Done():
-				}
-			}()
-			listing, err := listDirectory(ctx, attributes.ID)
-			cancel()
-			// The notification makes the kernel ignore this reply, so that the next walk is checked too.
-			if err == nil && cache.waitUntilCurrent(nodeID, running, attributes, listing.Entries) && cache.checkNotification(cache.kernel.InvalidateAttributes(nodeID)) {
-				attributes.Expiry = 0
-				break
-			}
-			<-running.done
-		}
-	}
-}
-
-// waitUntilCurrent reports whether isCurrent became true before the end of running.
-func (cache *Cache) waitUntilCurrent(nodeID uint64, running *expiration, attributes *volume.Attributes, entries []*pb.Entry) bool {
-	cache.updateNode(nodeID, (*node).pruneNames)
-	for idleSince := getNow(); !cache.isCurrent(nodeID, attributes, entries); {
-		if cache.getStripe(nodeID).lockerCount.Load() > 0 {
-			idleSince = getNow()
-		}
-		if !running.waitFor(settleInterval) {
-			continue
-		}
-		if running.hasTimedOut.Load() && getNow() > idleSince.addDuration(stallDuration) {
-			cache.RecordWaitTimeout()
-		}
-		return false
-	}
-	return true
-}
-
-// isCurrent reports whether the kernel has the permissions of attributes, and no name that differs from entries.
-func (cache *Cache) isCurrent(nodeID uint64, attributes *volume.Attributes, entries []*pb.Entry) (isCurrent bool) {
-	cache.updateNode(nodeID, func(directory *node) {
-		isCurrent = directory.sent.hasPermissions(attributes)
-		for name, record := range directory.names {
-			var current uint64
-			if index, exists := listing.SearchEntries(entries, name); exists {
-				current = entries[index].Child
-			}
-			isCurrent = isCurrent && (cache.isReplaced(&record) || !record.isUnknown && record.child == current)
-		}
-	})
-	return isCurrent
-}
 
 // YieldToExpiration delays a GETATTR of nodeID, so that new path walks do not keep the lock from an expiration.
 func (cache *Cache) YieldToExpiration(nodeID uint64) {
@@ -226,9 +155,7 @@ func (cache *Cache) expireNames(nodeID uint64, state directoryState, running *ex
 			finish()
 		}
 	}()
-	if <-ctx.Done(); errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		running.hasTimedOut.Store(true)
-	}
+	<-ctx.Done()
 }
 
 // notifyNames reports whether no name of state has a timeout any more.
@@ -255,7 +182,7 @@ func (cache *Cache) notifyNames(ctx context.Context, nodeID uint64, state direct
 // waitForUnlock reports whether the requests that hold the lock of nodeID ended before ctx. A thread that
 // blocks on that lock cannot be killed, and would keep the process from exiting.
 func (cache *Cache) waitForUnlock(ctx context.Context, nodeID uint64, onPoll func()) bool {
-	for onPoll(); cache.getStripe(nodeID).lockerCount.Load() > 0; onPoll() {
+	for onPoll(); cache.HasLocker(nodeID); onPoll() {
 		if clock.SleepFor(ctx, retryInterval) != nil {
 			return false
 		}

@@ -42,7 +42,7 @@ func TestBlockedDirectoryAdmitsWalkOnlyIfItsNamesAreCurrent(t *testing.T) {
 		"missing name created": {[]*pb.Entry{cached, {Name: []byte("missing"), Child: file}}, 0o755, false},
 		"name replaced":        {[]*pb.Entry{{Name: cached.Name, Child: fragment.NewID(1, 0, 2, false)}}, 0o755, false},
 		"name removed":         {nil, 0o755, false},
-		"mode changed":         {[]*pb.Entry{cached}, 0o700, false},
+		"mode changed":         {[]*pb.Entry{cached}, 0o700, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -51,7 +51,7 @@ func TestBlockedDirectoryAdmitsWalkOnlyIfItsNamesAreCurrent(t *testing.T) {
 			cache := New(kernel, slog.Default())
 			attributes := volume.Attributes{ID: fragment.RootID, Mode: syscall.S_IFDIR | 0o755, Expiry: clock.Now().Add(lease.Duration)}
 			grant := cache.BeginGrant()
-			grant.AddAttributes(fuse.FUSE_ROOT_ID, &attributes)
+			attributeExpiry := time.Now().Add(grant.AddAttributes(fuse.FUSE_ROOT_ID, &attributes))
 			grant.AddLookup(Name{fuse.FUSE_ROOT_ID, "cached"}, file, attributes.Expiry, Caller{})
 			grant.AddLookup(Name{fuse.FUSE_ROOT_ID, "missing"}, 0, attributes.Expiry, Caller{})
 
@@ -62,6 +62,9 @@ func TestBlockedDirectoryAdmitsWalkOnlyIfItsNamesAreCurrent(t *testing.T) {
 			})
 			if isEarly := cache.IsBlocked(fragment.RootID); isEarly != scenario.isAdmitted || isEarly && attributes.Expiry != 0 {
 				t.Errorf("admission before the timeouts ended is %t with expiry %d, expected %t with no expiry", isEarly, attributes.Expiry, scenario.isAdmitted)
+			}
+			if remaining := time.Until(attributeExpiry); scenario.mode != 0o755 && remaining > 0 {
+				t.Errorf("a new mode was admitted %v before the timeout of the old one has ended", remaining)
 			}
 		})
 	}

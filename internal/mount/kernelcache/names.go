@@ -125,6 +125,11 @@ func (cache *Cache) AddLocker(directory uint64, delta int32) {
 	cache.getStripe(directory).lockerCount.Add(delta)
 }
 
+// HasLocker reports whether a request in progress may hold the kernel's lock of the directory nodeID.
+func (cache *Cache) HasLocker(nodeID uint64) bool {
+	return cache.getStripe(nodeID).lockerCount.Load() > 0
+}
+
 // BeginMutation stops timeouts in the directories of names. It reports whether the kernel may hold
 // one of names with a timeout, which PrepareMutation can remove only by blocking path walks. A new
 // LOOKUP of the name removes it cheaply.
@@ -159,7 +164,10 @@ func (cache *Cache) RecordMutation(caller Caller, names ...Name) {
 	for _, name := range names {
 		cache.updateNode(name.DirectoryNodeID, func(directory *node) {
 			record, isRecorded := directory.names[name.Name]
-			if isRecorded && !record.isUnknown {
+			switch {
+			case record.isUnknown: // A probe takes no lock, and so could precede the move of the dentry.
+				cache.addRevalidation(directory, caller, getNow())
+			case isRecorded:
 				record.mutator = new(caller)
 				directory.names[name.Name] = record
 			}

@@ -114,7 +114,7 @@ func (cache *Cache) expireOwnNames(names []Name) {
 			}
 		}
 	}()
-	isLocked := func(name Name) bool { return cache.getStripe(name.DirectoryNodeID).lockerCount.Load() > 0 }
+	isLocked := func(name Name) bool { return cache.HasLocker(name.DirectoryNodeID) }
 	for deadline := getNow().addDuration(ReplyMargin); getNow() < deadline; {
 		if clock.SleepFor(ctx, expirationTimeout) != nil || slices.ContainsFunc(names, isLocked) {
 			return

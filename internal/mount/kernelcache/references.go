@@ -206,7 +206,7 @@ func (cache *Cache) dropDentries(ctx context.Context, nodeID uint64) {
 // dropDentry reports whether name resolved to nodeID, which is 0 for a missing name, and was dropped.
 func (cache *Cache) dropDentry(ctx context.Context, name Name, nodeID uint64) bool {
 	table := &cache.dentries
-	isUnlocked := cache.getStripe(name.DirectoryNodeID).lockerCount.Load() == 0 || cache.waitForUnlock(ctx, name.DirectoryNodeID, func() {})
+	isUnlocked := !cache.HasLocker(name.DirectoryNodeID) || cache.waitForUnlock(ctx, name.DirectoryNodeID, func() {})
 	if !isUnlocked || table.getNodeID(name) != nodeID || !cache.checkNotification(cache.kernel.InvalidateName(name.DirectoryNodeID, name.Name, false)) {
 		return false
 	}
