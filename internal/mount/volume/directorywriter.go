@@ -9,6 +9,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -131,6 +132,24 @@ func (volume *Volume) commitCreates(id uint64) error {
 	}
 	if writer := state.fileWriter.Load(); writer != nil {
 		return writer.ensureCreated()
+	}
+	return nil
+}
+
+// commitEarlierCreates commits the buffered creates of each directory whose entries or name mutation changes. They carry this mount's
+// time, which this mount has shown as the directory's. The owner gives a change a later time only than those that it knows.
+func (volume *Volume) commitEarlierCreates(mutation *pb.Mutation) error {
+	isBufferedCreate := mutation.GetCreate().GetFile() != 0
+	if isBufferedCreate || mutation.GetUpdate() != nil { // An update of attributes goes through mutateCreated.
+		return nil
+	}
+	for _, id := range fragment.ListAffected(mutation) {
+		if !fragment.IsDirectory(id) {
+			continue
+		}
+		if err := volume.commitCreates(id); err != nil {
+			return err
+		}
 	}
 	return nil
 }

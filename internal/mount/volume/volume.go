@@ -240,6 +240,9 @@ func (volume *Volume) sendMutation(ctx context.Context, mutation *pb.Mutation) (
 	if err := checkUnsealed(mutation); err != nil {
 		return nil, err
 	}
+	if err := volume.commitEarlierCreates(mutation); err != nil {
+		return nil, err
+	}
 	if mutation.GetUpdate().GetCommitWrite() == nil { // A mutation in progress can wait for the release of a write lease.
 		if volume.mutationSlots.Acquire(ctx, 1) != nil {
 			return nil, session.NewInterruptError(ctx)
