@@ -94,14 +94,14 @@ func (fs *fileSystem) checkLockOwner(request request) error {
 	case fusedev.OpWrite:
 		fs.journals.clearRefusal(request.Pid)
 		if input, _ := fusedev.ParseInput[fuse.WriteIn](request.Request); input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
-			return fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner)
+			return fs.files.getState(input.Fh).checkWriterLocks(request.Pid, input.LockOwner)
 		}
 	case fusedev.OpFsync:
 		input, _ := fusedev.ParseInput[fuse.FsyncIn](request.Request)
-		fs.getHandle(input.Fh).RecordLockThread(request.Pid)
+		fs.files.getState(input.Fh).recordLockThread(request.Pid)
 	case fusedev.OpFallocate:
 		input, _ := fusedev.ParseInput[fuse.FallocateIn](request.Request)
-		fs.getHandle(input.Fh).RecordLockThread(request.Pid)
+		fs.files.getState(input.Fh).recordLockThread(request.Pid)
 	case fusedev.OpSetattr:
 		const truncation = fuse.FATTR_FH | fuse.FATTR_SIZE
 		if input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request); input.Valid&truncation == truncation {

@@ -43,6 +43,7 @@ type openFile struct {
 	hasUncountedPart atomic.Bool
 	lastMarkedAppend atomic.Pointer[markedAppend]
 	lockOptions      lockOptions
+	lastWriter       lastWriter
 }
 
 func (fs *fileSystem) getHandle(number uint64) Handle { return fs.files.getState(number).handle }

@@ -38,9 +38,8 @@ type Handle struct {
 	number uint64
 	// lockLoss is set for good once a lock that the handle relies on is lost. lockLossCount is the
 	// number of the file's losses that preceded the open.
-	lockLoss         atomic.Pointer[lockLoss]
-	lockLossCount    uint64
-	hasRequestedLock atomic.Bool
+	lockLoss      atomic.Pointer[lockLoss]
+	lockLossCount uint64
 }
 
 func isWritable(flags int) bool { return flags&syscall.O_ACCMODE != syscall.O_RDONLY }
@@ -228,13 +227,10 @@ func (handle *Handle) saveWrites() error {
 func (handle *Handle) Flush(_ context.Context, owner uint64) error {
 	err := handle.saveWrites()
 	_ = handle.CheckLockOwner(owner) // The handle keeps the failure.
-	// A failed unlock is repeated in the background, and says nothing about the writes.
-	unlockErr := handle.volume.releaseLocks(handle.state, func(held lockOwner, _ *Handle) bool { return held == lockOwner{id: owner} })
-	if err == nil && unlockErr == nil { // No call waits for a second refusal.
-		_ = handle.verifyLocks() // Only the Release ends its other locks, and no application gets that result.
-	}
+	// Only the Release ends the handle's other locks, and no application gets that result. No call waits for a second refusal.
+	lockErr := handle.releaseLocksAtClose(func(held lockOwner, _ *Handle) bool { return held == lockOwner{id: owner} }, err == nil)
 	handle.state.forgetLostOwner(owner)
-	return cmp.Or(err, handle.getLockFailure())
+	return cmp.Or(err, handle.getLockFailure(), lockErr)
 }
 
 // Release ends the handle: it commits what was written since Flush, and releases the locks whose
@@ -249,7 +245,7 @@ func (handle *Handle) Release(context.Context) error {
 	if !hasReportedFailure && handle.getStoreFailure() != nil { // A mapping has outlived the last close.
 		handle.volume.lostWrites.recordLoss(handle.state.id)
 	}
-	_ = handle.volume.releaseLocks(handle.state, func(_ lockOwner, holder *Handle) bool { return holder == handle })
+	lockErr := handle.releaseLocksAtClose(func(_ lockOwner, holder *Handle) bool { return holder == handle }, false)
 	handle.closeState()
-	return cmp.Or(err, handle.getLockFailure())
+	return cmp.Or(err, handle.getLockFailure(), lockErr)
 }

@@ -59,7 +59,6 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 	if err := handle.volume.commitCreates(handle.state.id); err != nil {
 		return err
 	}
-	handle.hasRequestedLock.Store(true)
 	table := handle.state.getLockTable()
 	defer table.waitForMandatoryAccesses()
 	if !wait {
