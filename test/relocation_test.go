@@ -274,7 +274,9 @@ func TestOpenSealedTreeFollowsARemoteMove(t *testing.T) {
 	expectOutput(t, first.newShellCommand(0, nil, "mkdir -p old/tree new; $0 seal old/tree"), true, "")
 	tree := int(openTestFile(t, second.getPath("old/tree"), os.O_RDONLY).Fd())
 	harness.RequireNoError(t, os.Rename(first.getPath("old/tree"), first.getPath("new/tree")))
-	harness.WaitUntil(t, "\"..\" is the new parent", func() error { return unix.Faccessat(tree, "../tree", unix.F_OK, 0) })
+	harness.RequireNoError(t, unix.Faccessat(tree, "../tree", unix.F_OK, 0))
+	harness.RequireNoError(t, os.Rename(first.getPath("new/tree"), first.getPath("old/tree"))) // Its attributes have a timeout now.
+	harness.RequireNoError(t, unix.Faccessat(tree, "../tree", unix.F_OK, 0))
 }
 
 func TestMovedMountFollowsRemoteChanges(t *testing.T) {

@@ -89,7 +89,7 @@ func (fs *fileSystem) readDirectory(request request) error {
 	directory := fs.directories.getState(input.Fh)
 	if input.Offset == 0 || !directory.hasListing {
 		grant := fs.cache.BeginGrant()
-		listing, err := fs.backend.ListDirectory(request.getReadContext(), request.id)
+		listing, err := fs.listDirectory(request)
 		if err != nil {
 			return err
 		}
@@ -113,6 +113,19 @@ func (fs *fileSystem) readDirectory(request request) error {
 	request.TruncateOutput(len(output.Bytes()))
 	request.finishGrant(&grant)
 	return nil
+}
+
+// listDirectory gives a sealed root its current parent. Its manifest has the one that it was sealed under.
+func (fs *fileSystem) listDirectory(request request) (volume.Listing, error) {
+	listing, err := fs.backend.ListDirectory(request.getReadContext(), request.id)
+	if err != nil || !fragment.IsSealedRoot(request.id) {
+		return listing, err
+	}
+	attributes, err := fs.backend.GetPermissions(uninterruptible, request.id)
+	if attributes.Link != nil {
+		listing.Parent = attributes.Link.Directory
+	}
+	return listing, err
 }
 
 func getListedEntry(directory uint64, listing *volume.Listing, offset uint64) fuse.DirEntry {

@@ -209,7 +209,7 @@ func (fs *fileSystem) watchOwners(ctx context.Context) {
 				continue
 			}
 			current, isKnown := fs.backend.GetCachedAttributes(id)
-			if fragment.IsSealed(id) || !isKnown && fs.backend.GetLeaseExpiry(id) == 0 { // No lease covers the name of a sealed tree.
+			if fragment.IsSealed(id) || !isKnown && fs.backend.GetLeaseExpiry(id) == 0 { // The cached attributes of a sealed tree lack its name.
 				poll := polls[nodeID]
 				if clock.Now() >= poll.dueAt {
 					if poll.interval != 0 { // Most descriptors are closed or leased again by the second round.

@@ -73,7 +73,10 @@ func TestSealedTreeIsCachedBeyondItsExpiry(t *testing.T) {
 	mount.takeCounts()
 	useTree()
 	counts := mount.takeCounts()
-	for _, opcode := range []int{fusedev.OpLookup, fusedev.OpGetattr, fusedev.OpRead, fusedev.OpReaddir, fusedev.OpReaddirplus} {
+	if count := counts.Requests[fusedev.OpGetattr]; count != 1 {
+		t.Errorf("the kernel sent %d GETATTR requests, expected one for the top directory", count)
+	}
+	for _, opcode := range []int{fusedev.OpLookup, fusedev.OpRead, fusedev.OpReaddir, fusedev.OpReaddirplus} {
 		if count := counts.Requests[opcode]; count != 0 {
 			t.Errorf("the kernel sent %d requests with opcode %d, expected 0", count, opcode)
 		}

@@ -60,7 +60,7 @@ func (grant *Grant) AddInode(directoryNodeID uint64, attributes *volume.Attribut
 
 // AddAttributes records that the reply carries the attributes of nodeID, and returns their timeout.
 func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) (timeout time.Duration) {
-	if attributes.IsSealed {
+	if attributes.IsSealed && !fragment.IsSealedRoot(attributes.ID) {
 		return UnlimitedTimeout
 	}
 	var overtaken *pendingUnlink

@@ -22,7 +22,7 @@ func (cache *Cache) InvalidateFragments(fragments []uint64) {
 	var waits errgroup.Group
 	waits.SetLimit(maxWaitCount)
 	for _, id := range fragments {
-		if fragment.IsSealed(id) {
+		if fragment.IsSealed(id) && !fragment.IsSealedRoot(id) {
 			continue
 		}
 		cache.rejectGrants(cache.getStripe(id))

@@ -9,7 +9,8 @@ import (
 )
 
 // Nothing in a sealed tree changes, so the kernel keeps its attributes, names, missing names, listings and pages
-// without a timeout or a lease. The name of its root belongs to an ordinary directory.
+// without a timeout or a lease. The name of its root belongs to an ordinary directory, and can change. So the root's attributes
+// get a timeout only under a lease: their GETATTR precedes each step to "..", and lets the mount move the dentry first.
 
 func (cache *Cache) isSealedName(name Name) bool {
 	return fragment.IsSealed(cache.GetFragmentID(name.DirectoryNodeID))

@@ -37,6 +37,9 @@ func buildAttributes(view session.View, buffer *filebuffer.Buffer) Attributes {
 		if len(inode.Links) > 0 && !attributes.IsSealed {
 			attributes.Link = inode.Links[0]
 		}
+		if fragment.IsSealedRoot(inode.Id) {
+			attributes.Expiry = 0 // Its name can change. GetPermissions reads that under a lease.
+		}
 	case buffer.IsDirty():
 		attributes.MtimeNs = buffer.GetModificationTime()
 		attributes.CtimeNs = max(attributes.CtimeNs, attributes.MtimeNs)

@@ -10,11 +10,14 @@ import (
 )
 
 // GetPermissions is GetAttributes for a permission check. While another site changes the entries of a
-// directory, it answers at once, with Attributes.IsPathOnly.
+// directory, it answers at once, with Attributes.IsPathOnly. That check precedes each step to "..", so a sealed root gets its Link too.
 func (volume *Volume) GetPermissions(ctx context.Context, id uint64) (Attributes, error) {
 	view, attributes, err := volume.readAttributes(ctx, id, session.Query{IsWalk: fragment.IsDirectory(id)})
 	if err == nil {
 		volume.refreshListedFiles(view)
+	}
+	if err == nil && fragment.IsSealedRoot(id) {
+		attributes.Link, attributes.Expiry, err = volume.readSealedRootLink(ctx, id)
 	}
 	return attributes, err
 }

@@ -175,6 +175,20 @@ func (volume *Volume) getLinks(ctx context.Context, view session.View) ([]*pb.Pa
 	return current.Inode.GetLinks(), err
 }
 
+// readSealedRootLink returns the name of a sealed root, and the end of the lease on it, which a rename recalls. In a cut, the
+// path pin of this site's copy answers. The name is nil if the tree has been removed.
+func (volume *Volume) readSealedRootLink(ctx context.Context, root uint64) (*pb.ParentLink, clock.Instant, error) {
+	view, err := volume.session.Read(ctx, root, session.Query{IsExact: true})
+	switch {
+	case errors.Is(err, syscall.ESTALE): // What is cached of a deleted tree stays readable.
+		return nil, getSealedExpiry(), nil
+	case err != nil || len(view.Inode.Links) == 0:
+		return nil, view.Expiry, err
+	default:
+		return view.Inode.Links[0], view.Expiry, nil
+	}
+}
+
 // checkUnsealed returns EROFS if mutation changes a node of a sealed tree that is no fragment. The owner protects the root.
 func checkUnsealed(mutation *pb.Mutation) error {
 	if slices.ContainsFunc(fragment.ListAffected(mutation), func(id uint64) bool { return fragment.IsSealed(id) && !fragment.IsSealedRoot(id) }) {

@@ -15,7 +15,7 @@ type Attributes struct {
 	// AllocatedBytes is Size without the holes.
 	AllocatedBytes            uint64
 	AtimeNs, MtimeNs, CtimeNs int64
-	// Link is the name of a directory outside sealed trees. It is nil for the root and for a removed one, and is immutable.
+	// Link is the name of a directory outside sealed trees and, from GetPermissions, of a sealed root. It is nil for the root and for a removed one, and is immutable.
 	Link *pb.ParentLink
 	// DataVersion increases with each committed change of the bytes, the size or the entries.
 	DataVersion uint64
@@ -32,7 +32,7 @@ type Attributes struct {
 	// IsPinned reports the same for a directory whose owner is cut off, so that no request brings current ones.
 	IsPinned bool
 	// IsSealed reports that the inode is in a sealed tree. Its attributes and bytes never change, so they
-	// may be cached beyond Expiry.
+	// may be cached beyond Expiry, except those of its root.
 	IsSealed bool
 }
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """In a sealed tree, ".." of the top directory is the old parent after another mount's rename has returned (bug 410).
 
-The kernel caches that directory's attributes without a timeout, so it sends no request. With --control, the same mount renames it.
+The kernel must ask for that directory's attributes first. With --control, the same mount renames it.
 """
 import os
 
