@@ -24,6 +24,8 @@ type mountFixture struct {
 	t                                        *testing.T
 	cluster                                  *testcluster.Cluster
 	clusterPath, certificatePath, mountPoint string
+	// extraFlags are added to the command line of the mount.
+	extraFlags []string
 	// process is the latest result of startProcess.
 	process *exec.Cmd
 }
@@ -54,7 +56,7 @@ func (fixture *mountFixture) isMounted() bool {
 // getMountArguments returns the command line of a mount in the foreground, with the program.
 func (fixture *mountFixture) getMountArguments() []string {
 	arguments := []string{string(harness.Program), "mount", "--cluster", fixture.clusterPath, "--cert", fixture.certificatePath, fixture.mountPoint}
-	return append(arguments, sim.GetTracingFlags()...)
+	return append(append(arguments, fixture.extraFlags...), sim.GetTracingFlags()...)
 }
 
 // startProcess returns a mount process in the foreground, once it serves.

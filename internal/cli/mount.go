@@ -24,6 +24,7 @@ type mountOptions struct {
 	metadataCacheMiB, blockCacheMiB uint32
 	isBackground, hasCachedReads    bool
 	allowsUntraceableCallers        bool
+	hasStrictStat                   bool
 	// optionList holds the values of -o.
 	optionList []string
 	fuse       fusedev.Options
@@ -51,6 +52,11 @@ On SIGHUP, reread the certificate, and revoked_serials from the cluster file.
 			if options.certificatePath == "" {
 				return errors.New("--cert (in /etc/fstab, the option cert=FILE) is required")
 			}
+			if options.hasStrictStat {
+				if err := fusefs.CheckStrictStat(); err != nil {
+					return err
+				}
+			}
 			if options.isBackground && !isBackgroundProcess() {
 				return startBackgroundProcess(command.Context(), options.logPath)
 			}
@@ -68,6 +74,8 @@ On SIGHUP, reread the certificate, and revoked_serials from the cluster file.
 	flags.BoolVar(&options.hasCachedReads, "cached-reads", false, "let read(2) use the page cache: faster, but a read that races with a change of size can return zeros")
 	flags.BoolVar(&options.allowsUntraceableCallers, fusefs.AllowUntraceableFlag, false,
 		"serve callers whose system calls the mount cannot read, as without root or from outside its PID namespace; their calls can lose data")
+	flags.BoolVar(&options.hasStrictStat, "strict-stat", false,
+		"in a cut, refuse stat(2) of a remote directory instead of showing old times; sqlite3, git init and rsync then fail below it")
 	flags.BoolVar(&options.isBackground, "background", false, "return once mounted, and log to --log-file")
 	flags.StringVar(&options.logPath, "log-file", "/var/log/roamfs-mount.log", "log `file` of a mount in the background")
 	flags.StringSliceVarP(&options.optionList, "options", "o", nil, "comma-separated mount `options`")
@@ -107,6 +115,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	if err != nil {
 		return err
 	}
+	attached.HasStrictStat = o.hasStrictStat
 	attached.HasCachedReads, attached.AllowsUntraceableCallers = o.hasCachedReads, o.allowsUntraceableCallers
 	mounted := volume.New(volume.Config{
 		Connection: connection, MountPoint: mountPoint, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses, ListReferenced: attached.ListReferenced, GetProcess: fusefs.GetProcess,

@@ -60,7 +60,7 @@ func (fs *fileSystem) getAttributes(request request) error {
 	var attributes volume.Attributes
 	fetch := func() (_ volume.Attributes, err error) {
 		attributes, err = fs.backend.GetPermissions(request.getReadContext(), request.id)
-		if attributes.IsPathOnly && !request.isPermissionCheck() {
+		if attributes.IsPathOnly && !request.isPermissionCheck(sleepTimeout) {
 			attributes, err = fs.backend.GetAttributes(uninterruptible, request.id)
 		}
 		return attributes, err
@@ -74,11 +74,14 @@ func (fs *fileSystem) getAttributes(request request) error {
 	if err != nil {
 		return err
 	}
+	if err := fs.checkPinnedAttributes(request, &attributes); err != nil {
+		return err
+	}
 	fs.cache.AdmitWalk(&attributes, fs.backend.ListDirectory)
 	if fs.cache.MayHaveStores(request.id) { // tar takes a file without blocks for one hole.
 		attributes.AllocatedBytes = attributes.Size
 	}
-	if !fs.journals.mayCacheAttributes(request.id) {
+	if !fs.mayCacheAttributes(&attributes) {
 		attributes.Expiry = 0
 	}
 	request.replyAttributes(&grant, &attributes)

@@ -68,12 +68,12 @@ func isStatCall(call string) bool {
 }
 
 // isPermissionCheck reports whether a GETATTR is known to be a permission check. It must be called before the reply.
-// Reading the kernel stack needs CAP_SYS_ADMIN.
-func (request request) isPermissionCheck() bool {
+// It waits up to timeout for the thread to sleep. Reading the kernel stack needs CAP_SYS_ADMIN.
+func (request request) isPermissionCheck(timeout time.Duration) bool {
 	if !procfs.CanReadStacks() {
 		return false
 	}
-	stack, _ := procfs.Thread(request.Pid).ReadWhenAsleep("stack", sleepTimeout) // An empty stack has no frame.
+	stack, _ := procfs.Thread(request.Pid).ReadWhenAsleep("stack", timeout) // An empty stack has no frame.
 	return isPermissionStack(stack)
 }
 

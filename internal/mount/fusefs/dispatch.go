@@ -49,6 +49,8 @@ type fileSystem struct {
 	// splitWrites maps a file to its *splitWrite.
 	splitWrites sync.Map
 	splitReads  splitReads
+	// hasStrictStat is Mount.HasStrictStat.
+	hasStrictStat bool
 	// checkSquashedAccess is nil without root squash.
 	checkSquashedAccess AccessCheck
 	serveOtherXattr     XattrHandler
@@ -121,7 +123,7 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 	}
 	fs.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: fs.device.UseOwnMount, GetPath: fs.cache.GetKernelPath})
 	fs.device.SetRetainedEntry(fs.internalNames.directoryName, func(rootPath string) (int, error) { return fs.internalNames.openDirectory(rootPath, unix.O_PATH) })
-	fs.prober = newNameProber(fs)
+	fs.prober, fs.hasStrictStat = newNameProber(fs), mount.HasStrictStat
 	fs.cache.SetNameProber(fs.prober)
 	fs.cache.SetBackend(cacheBackend{backend, fs})
 	return fs

@@ -57,6 +57,10 @@ type Mount struct {
 	AllowsUntraceableCallers bool
 	// ServeOtherXattr, if set before Serve, answers a getxattr(2) of a name that no file can have. Without an error, the value is empty.
 	ServeOtherXattr XattrHandler
+	// HasStrictStat, if set before Serve, refuses stat(2) of a directory whose owner is cut off, so that no call returns its old times
+	// or link count. It is off because sqlite3, git init and rsync stat the ancestors of this site's own files, and then fail in a cut.
+	// Set it where such a time does more harm than those failures (journal/bug-608-pins-in-a-cut.md). It needs CheckStrictStat.
+	HasStrictStat bool
 	// CheckSquashedAccess must be set before Serve if the certificate has root squash.
 	CheckSquashedAccess AccessCheck
 
