@@ -41,9 +41,13 @@ Three later runs had one `ESTALE` in 2,464 rounds. The script permits 3%.
 it is a rename. The mount's own walk also got placeholders, and took them for success. Counting any `ESTALE` of the last 30 s as a repetition by thread 0 gave a second node ID in most rounds.
 Removing second node IDs altogether was rejected on paper: in a cut, one stalled rename would make unrelated cached directories unusable.
 
+**The top directory of a sealed tree** had attributes without a timeout, so no request preceded its `..`, which lagged by a poll. They now get a timeout only under a lease on the root, which a rename recalls.
+I had rejected that because each walk into a local copy would depend on the owner. That was wrong: a copy has a path pin on the root, which answers in a cut, and a rename must revoke it.
+The price is one GETATTR per tree every 0.5 s, and that a cut-off site without a copy can no longer walk from the open top directory. Serving it anyway would keep the wrong `..` for a rename at a third site.
+
 **What remains (open).**
 
-- `getcwd` is late by up to one poll, as is `..` of a sealed tree. A lease on that directory would be exact, but each walk into a local copy would then depend on its owner.
+- `getcwd` is late by up to one poll.
 - A directory gets a second node ID if the mount sees no user and the locks are busy in both attempts, for 5 s, or for 1 s with the old parent's. An unseen user then sees the temporary name. `__d_unalias` (`fs/dcache.c`) only
   tries those locks, a directory has one dentry, and a name has one hashed dentry, so the alternatives are that name, `ENOENT` from `getcwd`, or a failed lookup for everybody. `TestTwoInodesOfADirectoryAreNeverOpenTogether` makes that state.
 - A `rename` that walks `..` from an `O_PATH` descriptor, behind locks that stay busy for 1 s, still gets the old parent. Its GETATTR looks like that of a rename which has lost a race and has no repetition left.
@@ -58,4 +62,4 @@ A rename could wait after its commit for all mounts that have the directory in u
 
 **Cost.** Calls that were answered wrongly now wait up to 5 s per attempt, or fail. One thread and one path walk for each moved directory that the kernel knows, and up to one scan of `/proc` a second. Not measured.
 
-**Tests:** `TestDirectoryInUseFollowsARemoteMove`, `TestDirectoryInUseFollowsAMoveWhoseNameIsFirstUsedUnderTheLock`, and the others in `test/relocation_test.go`. `guards/getcwd_lags_remote_move` and `guards/sealed_tree_keeps_old_parent` are expected failures.
+**Tests:** `TestDirectoryInUseFollowsARemoteMove`, `TestDirectoryInUseFollowsAMoveWhoseNameIsFirstUsedUnderTheLock`, and the others in `test/relocation_test.go`. `guards/getcwd_lags_remote_move` is an expected failure.

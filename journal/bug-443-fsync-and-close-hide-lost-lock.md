@@ -1,4 +1,4 @@
-# Bug 443: `fsync` and `close` succeeded after a lost lock (fixed in part)
+# Bug 443: `fsync` and `close` succeeded after a lost lock
 
 **Found by** the independent tester of the core (a model), 6 s after a paused mount had resumed.
 
@@ -11,11 +11,15 @@ For `fsync` and `fallocate` it names only a thread, whose process is compared wi
 **Cost.** Under a lock and without a read lease, those calls take a round trip. In a cut, such an `fsync` is refused, and such a `close` waits for the refusal, also that of a child's copy.
 A lock of an open file description looks like one of its process, so its loss can fail that process's other descriptors of the file.
 
-## What stays open
+## The remaining cases
 
-Neither case has a failed attempt.
+Both were first left open, because the remedy can fail a call whose lock was intact. The rule is now that a call succeeds only if each lock that may cover it is known to have lasted.
 
-- A `close` that cannot reach the owner succeeds if its writes are saved, as after a refused unlock. It cannot know of a loss, and a refusal would make programs take a complete save for failed.
-- The comparison of processes needs a traceable caller. It skips a descriptor that has requested a lock itself, since threads with their own open file descriptions would otherwise fail each other.
+- A `close` under a lock that has no lease and cannot reach the owner gives `EHOSTUNREACH`, as `fsync` did. So does the Go client's `Close`. The earlier reason against that, that a program takes a complete save
+  for failed, was the lesser harm: a program that checks only `close` took a lock that another site had since held for its own. That `close` waited for the refusal anyway. A refused unlock alone still fails no `close`.
+- `fsync` and `fallocate` no longer skip a descriptor that has had another lock, and those of an untraceable caller depend on every `fcntl` lock of the file. Threads with their own open file descriptions could then fail each other,
+  which was the reason for the skip. But a write names the thread and its lock owner, so after one the check is exact. Reading the `fcntl` command from `/proc` at each lock was rejected: SQLite takes several for each statement.
 
-**Tests** (Linux 7.3.0-fc-v892): two cases of `TestLostLockFailsEveryCallOnItsHandlesOnly`, and `history/fsync_and_close_hide_lost_lock`. With `--cut` it is expected to fail.
+**Cost**, not measured: one atomic load for each write, and a read of `/proc` for an `fsync` without an earlier write while the file has locks.
+
+**Tests** (Linux 7.3.0-fc-v892): two cases of `TestLostLockFailsEveryCallOnItsHandlesOnly`, `volume/lockcheck_test.go`, `TestSyncChecksOnlyTheLockOwnerOfItsThreadsWrite`, and `history/fsync_and_close_hide_lost_lock`.

@@ -60,3 +60,12 @@ Each rename into or out of a subtree needs the link of its root, so no directory
 ## Fixed: old times in the Go client
 
 Its path walks need no `stat`, so property (2) can go there without harm. `Stat` of a directory that only a pin answers is now refused (`TestStatOfRemoteAncestorIsRefusedInCut`).
+
+## A flag for the refusal
+
+`mount --strict-stat` gives up property (2). It is off by default for the programs named above, and the old times stay a listed wrong answer. A link count of 1 and the present time, which would make caches ask again, were rejected: they are invented values.
+
+Under the flag, a pin's attributes get no timeout, so each `stat` sends a request. Only a GETATTR whose kernel stack shows a permission check is answered. Without readable stacks every path would be refused too,
+so the mount does not start then. The wait for the thread to sleep is 1 s instead of 5 ms, because a miss now fails a path walk. In a cut, each walk costs one request and one read of `/proc` per remote ancestor; that was not measured.
+
+**Test.** `TestStrictStatRefusesOnlyTheRemoteAncestorInACut`.

@@ -66,6 +66,7 @@ That was still wrong: a dropped dentry loses its mount points, and `/proc` shows
   avoided that by blocking only after 400 ms, and by expiring a directory's names ahead of a mutation. Threads that queue on the lock defeat both:
   8 simultaneous creates at two sites took a median of 2,754 ms, against 226 ms with the epoch. A withheld reply is now sent once a new
   listing shows that no cached name has changed, and the kernel is made to ignore it. That takes 241 ms, against 230 ms in the same run.
+  [directory-lock-deadlock.md](directory-lock-deadlock.md) covers the names that have changed.
 - Before Linux 6.2 there is no `EXPIRE_ONLY`. Existing names then get 500 ms, and a recall waits for that.
 - A mount's own mutation holds the directory's lock, so no name can be notified. If the name has a
   timeout, the request is answered with ESTALE. The kernel then looks the name up again, gets no

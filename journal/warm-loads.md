@@ -32,7 +32,7 @@ None of the large groups of an ordinary tree can be removed exactly:
 
 **Names without timeouts.** Each walk checks its directory's attributes first, so their timeout could guard all names below, and a name would need
 none of its own. A recall would then have to expire each name, under the directory's lock, while it withholds those attributes. But `may_create`
-asks for them with that lock held. Today the names' timeouts end that wait within 3 s. Without them only an `ESTALE` for every waiting caller would.
+asks for them with that lock held. Today the names' timeouts end that wait within 3 s. Without them only an `ESTALE` for every waiting caller would (a [probe](directory-lock-deadlock.md) has since ended it).
 It would also do nothing for the first load on a mount, which is the one that a handover waits for.
 
 ## Sealed trees
