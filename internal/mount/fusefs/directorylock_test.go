@@ -64,7 +64,7 @@ func TestCallsUnderTheLockOfARecalledDirectoryWaitForNoTimeout(t *testing.T) {
 	}
 	for name, call := range calls {
 		t.Run(name, func(t *testing.T) {
-			runOnEachKernel(t, func(t *testing.T, mount *testMount) {
+			runOnEachKernel(t, func(_ *testing.T, mount *testMount) {
 				mount.callDaemon("ExtendLeases", time.Minute)
 				for index := range queuedCallCount {
 					mount.addFile(formatFrameName(index)+".tmp", "")

@@ -31,7 +31,8 @@ func CheckStrictStat() error {
 
 // mayCacheAttributes reports whether a reply with attributes may have a timeout.
 func (fs *fileSystem) mayCacheAttributes(attributes *volume.Attributes) bool {
-	return fs.journals.mayCacheAttributes(attributes.ID) && !(fs.hasStrictStat && attributes.IsPinned)
+	isWithheld := fs.hasStrictStat && attributes.IsPinned
+	return !isWithheld && fs.journals.mayCacheAttributes(attributes.ID)
 }
 
 // checkPinnedAttributes returns an error if the GETATTR request must not be answered with attributes.
