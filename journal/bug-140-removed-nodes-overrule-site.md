@@ -33,3 +33,5 @@ Such a machine also sets that field, and is obeyed. With `--earlier-restore --pa
 **What remains (open).** The site is still suspended until the old machines are stopped and its nodes restarted. Take two restores of one backup: X on nodes 1, 2 and 5, and Y on all five, which then removes 1 and 2.
 The later one uses spare machines for those that are paused. In both orders, nodes 1 and 2 of X then meet nodes 3 to 5 of Y, with the same disks and messages. If X is later, Y must stop, so it stops in both.
 Only wall clocks order the two, and no promise may depend on them.
+
+**Closed** by [cluster generations](cluster-generations.md): the administrator orders the two restores, and the rules above are deleted. A removed node's verdict is now always ignored.

@@ -1,4 +1,4 @@
-# Bug 228: a disk that returned just after its replacement had joined was never rebuilt (fixed in part)
+# Bug 228: a disk that returned just after its replacement had joined was never rebuilt
 
 **Found by** a fixer (a model), with 24 clusters on 4 cores: seed 2 of `TestRandomStartsOnWrongDisks` failed in 1 of 96 runs. All nodes were `up`, and every shard stayed under-replicated.
 I had expected [bug 128](bug-128-disks-rejected-after-copies.md).
@@ -12,7 +12,8 @@ Rejected: letting a current disk obey each peer that has seen a later incarnatio
 
 **Cost.** None.
 
-**Test.** `TestDiskIsRebuiltByALeaderThatNeverMetItsReplacement` fails without the fix, on Linux 7.3.0-fc-v892.
+**The first fix was incomplete.** Its tester (a model) still showed the bug in 7 of 7 runs on real processes: the peer that has missed the replacement can be a follower in all changed groups.
+It then keeps the original in the groups that it leads, and the original waits for a conflicting leader of each of its groups. Now every running replica records the incarnations of its committed membership, once per heartbeat.
 
-**Open.** The tester of the fix (a model) still showed it in 7 of 7 runs on real processes: the peer that has missed the replacement can be a follower in all changed groups. No data was lost,
-and emptying the node healed the site each time. Recording the incarnation at followers too was not tried. `operator/original_disk_stays_under_replicated` is the expected failure.
+**Tests** (Linux 7.3). `TestDiskIsRebuiltAfterItsReplacementHasMetOnlyOnePeer` needs two groups with different leaders; with one it passed without the fix. Its case "node 2 follows" failed in 5 of 5 seeds before.
+`operator/original_disk_stays_under_replicated` passes.

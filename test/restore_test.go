@@ -21,6 +21,7 @@ func TestBackupIsRestoredAtAllSitesOrServesNothing(t *testing.T) {
 	}
 	vancouverPath, tokyoPath := cluster.GetPath("vancouver-1", "file"), cluster.GetPath("tokyo-1", "file")
 	cluster.RunSimCommand("up", "--detach", "--sites", "2", "--nodes-per-site", "1", "--shards", "2")
+	adminClusterPath := cluster.ReadStatus().AdminClusterPath
 	harness.RequireNoError(t, saveFile(vancouverPath, []byte("version 1")))
 	cluster.RunSimCommand("down")
 	harness.RequireNoError(t, os.CopyFS(backupDirectory, os.DirFS(dataDirectory)))
@@ -50,6 +51,8 @@ func TestBackupIsRestoredAtAllSitesOrServesNothing(t *testing.T) {
 
 	restoreSite("vancouver")
 	restoreSite("tokyo")
+	cluster.RunCommand("generation", "begin", filepath.Join(dataDirectory, "vancouver-1"), "--cluster", adminClusterPath)
+	cluster.RunCommand("generation", "join", filepath.Join(dataDirectory, "tokyo-1"), "--cluster", adminClusterPath)
 	cluster.RunSimCommand("up", "--detach")
 	harness.RequireNoError(t, errors.Join(harness.CheckContent(vancouverPath, []byte("version 1")), harness.CheckContent(tokyoPath, []byte("version 1"))))
 	cluster.RequireCleanAudit("tokyo-1")

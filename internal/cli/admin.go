@@ -35,6 +35,7 @@ func (o *adminOptions) runWithCertificate(roles pki.Role, run func(*admin.Client
 	}
 	// The errors of calls name the connection failures that matter.
 	endpoint := transport.NewEndpoint(credentials, slog.New(slog.DiscardHandler))
+	endpoint.SetGeneration(config.Generation)
 	defer endpoint.Close()
 	return run(admin.NewClient(endpoint, config))
 }

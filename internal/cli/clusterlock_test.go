@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/guhl-pictures/roamfs/internal/base/atomicfile"
 )
 
 func TestClusterFileIsLockedUntilItsReplacement(t *testing.T) {
@@ -24,7 +26,7 @@ func TestClusterFileIsLockedUntilItsReplacement(t *testing.T) {
 		if _, err := lockClusterFile(ctx, path); !errors.Is(err, context.Canceled) {
 			t.Fatalf("the second lock gives %v, expected a wait", err)
 		}
-		if err := replaceKeepingAccess(path, nil); err != nil {
+		if err := atomicfile.ReplaceKeepingAccess(path, nil); err != nil {
 			t.Fatal(err)
 		}
 	}

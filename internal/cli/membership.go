@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -115,25 +114,7 @@ func (change *membershipChange) writeClusterFile() error {
 	if err := change.config.Validate(); err != nil {
 		return err
 	}
-	return replaceKeepingAccess(change.path, change.config.Format())
-}
-
-// replaceKeepingAccess atomically replaces the file that path resolves to, and keeps its mode and owner.
-func replaceKeepingAccess(path string, content []byte) error {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
-	}
-	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return fmt.Errorf("stat %q: %w", path, err)
-	}
-	return atomicfile.Replace(path, func(file *os.File) ([]byte, error) {
-		// A user who may not give the file away becomes its owner.
-		_ = file.Chown(-1, int(status.Gid))
-		_ = file.Chown(int(status.Uid), -1)
-		return content, file.Chmod(os.FileMode(status.Mode).Perm())
-	})
+	return atomicfile.ReplaceKeepingAccess(change.path, change.config.Format())
 }
 
 func (change *membershipChange) printProgress(format string, arguments ...any) {

@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 		newSealCommand(),
 		newUnsealCommand(),
 		newRestoreCommand(),
+		newGenerationCommand(),
 		newSiteCommand(),
 		newStatusCommand(),
 		newUpgradeCommand(),

@@ -58,7 +58,7 @@ func writeStatus(table io.Writer, status *admin.Status) {
 		}
 	}
 	for _, name := range status.RunningRemovedSites {
-		fmt.Fprintf(table, "%s\t-\t-\t-\trunning, but removed according to another site: stop its nodes, unless that site has missed a restore\n", name)
+		fmt.Fprintf(table, "%s\t-\t-\t-\trunning, but removed according to another site: stop its nodes, unless that site runs on wrong disks\n", name)
 	}
 	fmt.Fprintln(table, "\nNODE\tREPLICAS\tLEADERS\tMOUNTS\tDATA\tCACHE\tAVAILABLE\tVERSION\tSTATE")
 	for _, site := range status.Sites {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 )
 
 // ReplaceContent gives path the content and mode 0600. The content is synced, the directory is not.
@@ -31,4 +33,22 @@ func Replace(path string, buildContent func(*os.File) ([]byte, error)) error {
 		return fmt.Errorf("write %q: %w", path, errors.Join(err, os.Remove(file.Name())))
 	}
 	return nil
+}
+
+// ReplaceKeepingAccess atomically replaces the file that path resolves to, and keeps its mode and owner.
+func ReplaceKeepingAccess(path string, content []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
+		return fmt.Errorf("stat %q: %w", path, err)
+	}
+	return Replace(path, func(file *os.File) ([]byte, error) {
+		// A user who may not give the file away becomes its owner.
+		_ = file.Chown(-1, int(status.Gid))
+		_ = file.Chown(int(status.Uid), -1)
+		return content, file.Chmod(os.FileMode(status.Mode).Perm())
+	})
 }

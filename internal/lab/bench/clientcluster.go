@@ -78,6 +78,7 @@ func (c *clientCluster) runConnected(ctx context.Context, status *sim.Status, lo
 		return err
 	}
 	endpoint := transport.NewEndpoint(credentials, logger)
+	endpoint.SetGeneration(config.Generation)
 	defer endpoint.Close()
 	c.admin = admin.NewClient(endpoint, config)
 	for _, site := range status.Sites {

@@ -28,6 +28,7 @@ func (s *supervisor) runWithAdminClient(run func(*admin.Client) error) error {
 		return err
 	}
 	endpoint := transport.NewEndpoint(credentials, slog.Default())
+	endpoint.SetGeneration(config.Generation)
 	defer endpoint.Close()
 	return run(admin.NewClient(endpoint, config))
 }

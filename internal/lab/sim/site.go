@@ -59,7 +59,7 @@ func (s *supervisor) getSiteProcesses(site string, kinds ...ProcessKind) []*proc
 	return slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p.site != site || !slices.Contains(kinds, p.kind) })
 }
 
-// loadMembership takes the removed sites, and the numbers of sites and nodes, from the administrator's cluster
+// loadMembership takes the generation, the removed sites, and the numbers of sites and nodes, from the administrator's cluster
 // file, which "site remove" and "site add" rewrite. It returns nil before the first start.
 func (s *supervisor) loadMembership() (*cluster.Config, error) {
 	config, err := cluster.Load(s.directory.getPrivatePath(adminClusterFileName))
@@ -69,6 +69,7 @@ func (s *supervisor) loadMembership() (*cluster.Config, error) {
 		return nil, err
 	}
 	s.removedSites, s.previousSites = config.RemovedSites, slices.Concat(config.Sites, config.RemovedSites)
+	s.generation = config.Generation
 	s.assignNumbers(config)
 	return config, nil
 }

@@ -58,6 +58,8 @@ type supervisor struct {
 	removedSites []cluster.Site
 	// previousSites are all sites of the administrator's cluster file, as loadMembership has found it.
 	previousSites []cluster.Site
+	// generation is that of the administrator's cluster file.
+	generation string
 	// shutdownMutex is held for reading by each action on a process, and for writing by shutdown.
 	shutdownMutex sync.RWMutex
 }

@@ -228,8 +228,21 @@ func (c *Cluster) writeFile(pattern string, content []byte) string {
 // NewEndpoint returns an endpoint for identity that is closed when the test ends.
 func (c *Cluster) NewEndpoint(identity pki.Identity) *transport.Endpoint {
 	endpoint := transport.NewEndpoint(c.Issue(identity), c.Logger.With("client", identity.Name))
+	endpoint.SetGeneration(c.config.Generation)
 	c.test.Cleanup(endpoint.Close)
 	return endpoint
+}
+
+// BeginGeneration declares a restore of the stopped nodes with numbers. Admin, and the nodes and clients that start afterwards, have the new generation.
+func (c *Cluster) BeginGeneration(numbers ...uint32) {
+	c.test.Helper()
+	c.config.Generation = fmt.Sprintf("%0*x", cluster.GenerationLength, rand.Uint64())
+	for _, number := range numbers {
+		directory, err := node.OpenRestoredDirectory(c.GetDataDirectory(number), c.config, false)
+		c.checkError(err)
+		c.checkError(errors.Join(directory.SetGeneration(c.config.Generation), directory.Close()))
+	}
+	c.Admin = admin.NewClient(c.NewEndpoint(pki.Identity{Role: pki.RoleAdmin, Name: "admin"}), c.GetConfig(0))
 }
 
 // GetDataDirectory returns the data directory of a node. Removing it while the node is stopped wipes the node.

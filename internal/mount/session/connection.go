@@ -73,6 +73,7 @@ func Connect(config *cluster.Config, credentials *pki.Credentials, logger *slog.
 		identity: identity, shardCount: config.ShardCount, logger: logger, refusalLogs: rate.NewLimiter(refusalLogsPerSecond, refusalLogsPerSecond),
 		endpoint: transport.NewEndpoint(credentials, logger), sessions: map[uint64]*Session{},
 	}
+	connection.endpoint.SetGeneration(config.Generation)
 	connection.config.Store(config)
 	connection.pool = connection.endpoint.NewPool(connection.handleConnect)
 	connection.admin = admin.NewClient(connection.endpoint, config)

@@ -104,7 +104,7 @@ func (connection *Connection) findIncompatibility(node uint32) error {
 	}
 	err := report.mismatch
 	if dialError := connection.getPeer(node, transport.LaneControl).GetError(); transport.IsHandshakeRefusal(dialError) {
-		err = fmt.Errorf("the connection was refused because of a version or a certificate: %w", dialError)
+		err = fmt.Errorf("the connection was refused because of a version, a generation or a certificate: %w", dialError)
 	}
 	if err != nil {
 		return fmt.Errorf("node %s: %w", connection.admin.GetNodeName(node), err)

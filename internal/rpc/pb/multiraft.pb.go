@@ -486,8 +486,8 @@ type RaftPeerRecord struct {
 	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	RunId       uint64                 `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	Generation  uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	// has_missed_restore means that this node has started from a copy, and has not agreed with the peer since.
-	HasMissedRestore bool `protobuf:"varint,5,opt,name=has_missed_restore,json=hasMissedRestore,proto3" json:"has_missed_restore,omitempty"`
+	// is_unmet_since_copy means that this node has started from a copy, and has not agreed with the peer since.
+	IsUnmetSinceCopy bool `protobuf:"varint,5,opt,name=is_unmet_since_copy,json=isUnmetSinceCopy,proto3" json:"is_unmet_since_copy,omitempty"`
 	// The last state of this incarnation that the peer has reported while it was admitted.
 	ServedRunId      uint64 `protobuf:"fixed64,6,opt,name=served_run_id,json=servedRunId,proto3" json:"served_run_id,omitempty"`
 	ServedGeneration uint64 `protobuf:"varint,7,opt,name=served_generation,json=servedGeneration,proto3" json:"served_generation,omitempty"`
@@ -553,9 +553,9 @@ func (x *RaftPeerRecord) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *RaftPeerRecord) GetHasMissedRestore() bool {
+func (x *RaftPeerRecord) GetIsUnmetSinceCopy() bool {
 	if x != nil {
-		return x.HasMissedRestore
+		return x.IsUnmetSinceCopy
 	}
 	return false
 }
@@ -1390,8 +1390,6 @@ type RaftVerdict struct {
 	IsDiskEmptied bool `protobuf:"varint,9,opt,name=is_disk_emptied,json=isDiskEmptied,proto3" json:"is_disk_emptied,omitempty"`
 	// lacks_served_state means that the disk is outdated by a state that the receiver has served from.
 	LacksServedState bool `protobuf:"varint,10,opt,name=lacks_served_state,json=lacksServedState,proto3" json:"lacks_served_state,omitempty"`
-	// has_missed_restore means that the sender's disk is a copy that has served, and has not agreed with the receiver since.
-	HasMissedRestore bool `protobuf:"varint,11,opt,name=has_missed_restore,json=hasMissedRestore,proto3" json:"has_missed_restore,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1492,13 +1490,6 @@ func (x *RaftVerdict) GetIsDiskEmptied() bool {
 func (x *RaftVerdict) GetLacksServedState() bool {
 	if x != nil {
 		return x.LacksServedState
-	}
-	return false
-}
-
-func (x *RaftVerdict) GetHasMissedRestore() bool {
-	if x != nil {
-		return x.HasMissedRestore
 	}
 	return false
 }
@@ -1686,15 +1677,15 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x0etruncated_term\x18\a \x01(\x04R\rtruncatedTerm\x12\x1f\n" +
 	"\vfirst_index\x18\b \x01(\x04R\n" +
 	"firstIndex\x12+\n" +
-	"\aentries\x18\t \x03(\v2\x11.roamfs.RaftEntryR\aentries\"\xfc\x01\n" +
+	"\aentries\x18\t \x03(\v2\x11.roamfs.RaftEntryR\aentries\"\xfd\x01\n" +
 	"\x0eRaftPeerRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\x12,\n" +
-	"\x12has_missed_restore\x18\x05 \x01(\bR\x10hasMissedRestore\x12\"\n" +
+	"generation\x12-\n" +
+	"\x13is_unmet_since_copy\x18\x05 \x01(\bR\x10isUnmetSinceCopy\x12\"\n" +
 	"\rserved_run_id\x18\x06 \x01(\x06R\vservedRunId\x12+\n" +
 	"\x11served_generation\x18\a \x01(\x04R\x10servedGeneration\"D\n" +
 	"\aRaftRun\x12\x0e\n" +
@@ -1778,7 +1769,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x11heartbeat_replies\x18\v \x03(\v2\x1a.roamfs.RaftHeartbeatReplyR\x10heartbeatReplies\x12J\n" +
 	"\x12membership_queries\x18\f \x03(\v2\x1b.roamfs.RaftMembershipQueryR\x11membershipQueries\x12K\n" +
 	"\x12membership_notices\x18\r \x03(\v2\x1c.roamfs.RaftMembershipNoticeR\x11membershipNotices\x12,\n" +
-	"\x06health\x18\x0e \x01(\v2\x14.roamfs.HealthReportR\x06health\"\x97\x03\n" +
+	"\x06health\x18\x0e \x01(\v2\x14.roamfs.HealthReportR\x06health\"\xef\x02\n" +
 	"\vRaftVerdict\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1f\n" +
 	"\vis_outdated\x18\x02 \x01(\bR\n" +
@@ -1793,8 +1784,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x0fis_disk_suspect\x18\b \x01(\bR\risDiskSuspect\x12&\n" +
 	"\x0fis_disk_emptied\x18\t \x01(\bR\risDiskEmptied\x12,\n" +
 	"\x12lacks_served_state\x18\n" +
-	" \x01(\bR\x10lacksServedState\x12,\n" +
-	"\x12has_missed_restore\x18\v \x01(\bR\x10hasMissedRestore\"\xaf\x01\n" +
+	" \x01(\bR\x10lacksServedStateJ\x04\b\v\x10\f\"\xaf\x01\n" +
 	"\x13RaftSnapshotRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12.\n" +

@@ -169,7 +169,7 @@ func (m *RaftPeerRecord) CloneVT() *RaftPeerRecord {
 	r.Incarnation = m.Incarnation
 	r.RunId = m.RunId
 	r.Generation = m.Generation
-	r.HasMissedRestore = m.HasMissedRestore
+	r.IsUnmetSinceCopy = m.IsUnmetSinceCopy
 	r.ServedRunId = m.ServedRunId
 	r.ServedGeneration = m.ServedGeneration
 	if len(m.unknownFields) > 0 {
@@ -442,7 +442,6 @@ func (m *RaftVerdict) CloneVT() *RaftVerdict {
 	r.IsDiskSuspect = m.IsDiskSuspect
 	r.IsDiskEmptied = m.IsDiskEmptied
 	r.LacksServedState = m.LacksServedState
-	r.HasMissedRestore = m.HasMissedRestore
 	if rhs := m.VoterGroups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -943,9 +942,9 @@ func (m *RaftPeerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x31
 	}
-	if m.HasMissedRestore {
+	if m.IsUnmetSinceCopy {
 		i--
-		if m.HasMissedRestore {
+		if m.IsUnmetSinceCopy {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1704,16 +1703,6 @@ func (m *RaftVerdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasMissedRestore {
-		i--
-		if m.HasMissedRestore {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
-	}
 	if m.LacksServedState {
 		i--
 		if m.LacksServedState {
@@ -2116,7 +2105,7 @@ func (m *RaftPeerRecord) SizeVT() (n int) {
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
-	if m.HasMissedRestore {
+	if m.IsUnmetSinceCopy {
 		n += 2
 	}
 	if m.ServedRunId != 0 {
@@ -2464,9 +2453,6 @@ func (m *RaftVerdict) SizeVT() (n int) {
 		n += 2
 	}
 	if m.LacksServedState {
-		n += 2
-	}
-	if m.HasMissedRestore {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3540,7 +3526,7 @@ func (m *RaftPeerRecord) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasMissedRestore", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnmetSinceCopy", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3557,7 +3543,7 @@ func (m *RaftPeerRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasMissedRestore = bool(v != 0)
+			m.IsUnmetSinceCopy = bool(v != 0)
 		case 6:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ServedRunId", wireType)
@@ -5682,26 +5668,6 @@ func (m *RaftVerdict) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksServedState = bool(v != 0)
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasMissedRestore", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasMissedRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7024,7 +6990,7 @@ func (m *RaftPeerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasMissedRestore", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnmetSinceCopy", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7041,7 +7007,7 @@ func (m *RaftPeerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasMissedRestore = bool(v != 0)
+			m.IsUnmetSinceCopy = bool(v != 0)
 		case 6:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ServedRunId", wireType)
@@ -9163,26 +9129,6 @@ func (m *RaftVerdict) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksServedState = bool(v != 0)
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasMissedRestore", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasMissedRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -79,11 +79,11 @@ func (SiteNodeState) EnumDescriptor() ([]byte, []int) {
 type DiskState int32
 
 const (
-	// It is a copy of a running node, or lacks something that its machine has served and no other site has recorded.
+	// It is a copy of a running node, or lacks something that its machine has served.
 	DiskState_DISK_STATE_UNPROVEN DiskState = 0
 	// It is empty, and its machine has served.
 	DiskState_DISK_STATE_EMPTIED DiskState = 1
-	// It is a copy of a stopped node, or was rolled back to one.
+	// It is a copy of a stopped node, and lacks nothing that its machine has served in this cluster generation.
 	DiskState_DISK_STATE_COPIED DiskState = 2
 	// It has never served, and neither has its machine.
 	DiskState_DISK_STATE_NEW DiskState = 3
@@ -1259,7 +1259,7 @@ type HistoryCommand struct {
 	// earlier_sites and is_founded become those of the own history at its first advance.
 	EarlierSites uint32 `protobuf:"fixed32,4,opt,name=earlier_sites,json=earlierSites,proto3" json:"earlier_sites,omitempty"`
 	IsFounded    bool   `protobuf:"varint,5,opt,name=is_founded,json=isFounded,proto3" json:"is_founded,omitempty"`
-	// withdrawn_objections are bits that record_objections clears.
+	// withdrawn_objections are bits that record_objections clears. Only the logs of format 3 have it.
 	WithdrawnObjections uint32 `protobuf:"fixed32,6,opt,name=withdrawn_objections,json=withdrawnObjections,proto3" json:"withdrawn_objections,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

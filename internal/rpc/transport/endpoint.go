@@ -61,6 +61,7 @@ type handlerEntry[Handler any] struct {
 // Endpoint accepts and dials connections. It is safe for concurrent use.
 type Endpoint struct {
 	credentials     *pki.Credentials
+	generation      string
 	logger          *slog.Logger
 	messageHandlers [256]atomic.Pointer[handlerEntry[MessageHandler]]
 	callHandlers    [256]atomic.Pointer[handlerEntry[CallHandler]]

@@ -40,6 +40,7 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 		return nil, err
 	}
 	config.NextProtos, config.DynamicRecordSizingDisabled = endpoint.listProtocols(), true
+	endpoint.addGenerationCheck(config)
 	stream, startTime := newStream(buffered, config), time.Now()
 	ctx, cancel := context.WithTimeout(ctx, endpoint.getHandshakeTimeout())
 	defer cancel()
@@ -48,6 +49,9 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	}
 	roundTripTime := min(time.Since(startTime), maxRoundTripAllowance)
 	state := stream.ConnectionState()
+	if state.NegotiatedProtocol == otherGenerationProtocol {
+		return nil, ErrGenerationMismatch
+	}
 	identity, err := pki.ParseIdentity(state.PeerCertificates[0])
 	if err != nil {
 		return nil, err
@@ -66,12 +70,12 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	return conn, nil
 }
 
-// IsHandshakeRefusal reports whether err means that one end refused the other's version or certificate.
+// IsHandshakeRefusal reports whether err means that one end refused the other's version, generation or certificate.
 func IsHandshakeRefusal(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	networkError, isNetworkError := errors.AsType[*net.OpError](err)
 	isAlert := isNetworkError && networkError.Op == "remote error"
-	return isUntrusted || isAlert || errors.Is(err, ErrVersionMismatch) || errors.Is(err, pki.ErrRevoked)
+	return isUntrusted || isAlert || errors.Is(err, ErrVersionMismatch) || errors.Is(err, ErrGenerationMismatch) || errors.Is(err, pki.ErrRevoked)
 }
 
 // explainHandshakeError adds ErrVersionMismatch to a failure of ALPN, for which crypto/tls has no error value.

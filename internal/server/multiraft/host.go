@@ -255,18 +255,8 @@ func (host *Host) AgreesWith(node uint32, runID uint64) bool {
 	return host.node.AgreesWith(node, runID)
 }
 
-// SharesSiteHistory returns the result of core.Node.SharesSiteHistory.
-func (host *Host) SharesSiteHistory(history *pb.SiteHistory) bool {
-	return host.node.SharesSiteHistory(history)
-}
-
 // ObeysRemoval returns the result of core.Node.ObeysRemoval.
-func (host *Host) ObeysRemoval(node uint32, history *pb.SiteHistory) bool {
-	return host.node.ObeysRemoval(node, history)
-}
-
-// RequestVerdict calls core.Node.RequestVerdict.
-func (host *Host) RequestVerdict(node uint32) { host.node.RequestVerdict(node) }
+func (host *Host) ObeysRemoval(history *pb.SiteHistory) bool { return host.node.ObeysRemoval(history) }
 
 // AcceptDisk calls core.Node.AcceptDisk.
 func (host *Host) AcceptDisk() { host.node.AcceptDisk() }

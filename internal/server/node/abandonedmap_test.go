@@ -47,7 +47,7 @@ func waitUntilServing(t *testing.T, c *testcluster.Cluster, sites ...uint32) {
 	}
 }
 
-// restoreRemovedSite returns two serving sites, of which only restoredNodes run. The other nodes have stored the removal of site 2.
+// restoreRemovedSite declares no restore. It returns two serving sites, of which only restoredNodes run. The other nodes have stored the removal of site 2.
 func restoreRemovedSite(t *testing.T, restoredNodes ...uint32) *testcluster.Cluster {
 	c := testcluster.Start(t, testcluster.Options{SiteCount: 2, ShardCount: 1})
 	stopNodes(t, c, copyToBackup, 1, 2, 3, 4, 5, 6)
@@ -112,57 +112,6 @@ func TestNodeThatWasDownDuringItsRemovalExitsAtEachStart(t *testing.T) {
 			t.Fatalf("the removed node exited with %v", err)
 		}
 	}
-}
-
-func TestNodesThatMissedARestoreYieldToTheNodesThatTheyHaveRemoved(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NodesPerSite: 5, ShardCount: 1})
-	stopNodes(t, c, copyToBackup, 1, 2, 3, 4, 5)
-	startNodes(c, 1, 2, 3, 4, 5)
-	c.WaitUntilHealthy()
-	for number := uint32(1); number <= 2; number++ {
-		requireNoError(t, errors.Join(c.Admin.DrainNode(t.Context(), 1, number, func(int) {}), c.Admin.RemoveNode(t.Context(), 1, number)))
-		_ = c.WaitForNodeExit(number) // It reports its removal.
-	}
-	waitForAbandonedNodes := func(description string, isExpected func(*pb.AdminResponse) bool) {
-		for number := uint32(4); number <= 5; number++ {
-			c.WaitUntil(description, func() bool {
-				resetAdminClient(c)
-				response, err := c.Admin.Call(t.Context(), &pb.AdminRequest{Site: 1, Node: number, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_NODE_STATUS}})
-				return err == nil && isExpected(response)
-			})
-		}
-	}
-	waitForAbandonedNodes("the node has stored both removals", func(response *pb.AdminResponse) bool { return len(response.Map.RemovedNodes) == 2 })
-	stopNodes(t, c, keepDisk, 3, 4, 5)
-	stopNodes(t, c, restoreBackup, 1, 2, 3)
-	startNodes(c, 1, 2, 3)
-	resetAdminClient(c)
-	requireNoError(t, c.Admin.AcceptDisks(t.Context(), 1))
-	files := newTestMount(c, 1).saveFiles(t, 3)
-	time.Sleep(2 * time.Second) // Each node stores the run of the site history.
-	stopNodes(t, c, keepDisk, 1, 2, 3)
-	startNodes(c, 4, 5)
-	waitUntilServing(t, c, 1)
-	startNodes(c, 1, 2)
-	isSuspendedWithOwnMap := func(response *pb.AdminResponse) bool {
-		return len(response.Map.RemovedNodes) > 0 && strings.Contains(response.Nodes[0].Suspension, admin.ObjectionCause)
-	}
-	waitForAbandonedNodes("the node is suspended", isSuspendedWithOwnMap)
-	c.WaitUntil("node 1 or 2 leads each group", func() bool {
-		leaderCount := 0
-		for number := uint32(1); number <= 2; number++ {
-			leaderCount += c.GetNode(number).CountLedGroups()
-		}
-		return leaderCount == 2
-	})
-	time.Sleep(6 * time.Second) // Nodes 4 and 5 would take the map of a leader from its next broadcast.
-	waitForAbandonedNodes("the suspended node has its own site map", isSuspendedWithOwnMap)
-	startNodes(c, 3)
-	waitForAbandonedNodes("the node has the restored site map", func(response *pb.AdminResponse) bool { return len(response.Map.RemovedNodes) == 0 })
-	stopNodes(t, c, keepDisk, 1, 2, 3)
-	startNodes(c, 1, 2, 3)
-	newTestMount(c, 1).verifyFiles(t, files)
 }
 
 func TestRemovedNodesThatMissedARestoreDoNotSuspendTheSite(t *testing.T) {

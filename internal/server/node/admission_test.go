@@ -84,7 +84,7 @@ func TestRestoredOrEmptySiteServesNothing(t *testing.T) {
 
 			c.SetSiteDown(1, true)
 			restartSite(t, c, loseDisk)
-			requireSuspension(t, c, map[string]string{"restored": waitingCause, "empty": admin.NewDisksCause}[name], admissionObservationTime)
+			requireSuspension(t, c, map[string]string{"restored": unprovenCause, "empty": admin.NewDisksCause}[name], admissionObservationTime)
 			c.SetSiteDown(1, false)
 			if name == "empty" {
 				requireSuspension(t, c, admin.NewDisksCause, 3*time.Second)

@@ -159,8 +159,8 @@ func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) 
 	if err := update.UnmarshalVT(payload); err != nil {
 		return err
 	}
-	if slices.Contains(siteMap.RemovedNodes, sender) && !slices.Contains(announcer.node.identity.Load().LeadingNodes, sender) {
-		announcer.answerRemovedNode(conn, update, siteMap)
+	if slices.Contains(siteMap.RemovedNodes, sender) {
+		announcer.answerRemovedNode(conn, siteMap)
 		return nil
 	}
 	update.Node = sender
@@ -186,16 +186,11 @@ func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) 
 	return nil
 }
 
-// answerRemovedNode tells the sender of update to exit, because nobody dials a removed node. If that serves in another
-// history, this node may have missed the restore that undid the removal, which only a verdict can show.
-func (announcer *announcer) answerRemovedNode(conn *transport.Conn, update *pb.SiteUpdate, siteMap *pb.SiteMap) {
+// answerRemovedNode tells the peer of conn to exit, because nobody dials a removed node.
+func (announcer *announcer) answerRemovedNode(conn *transport.Conn, siteMap *pb.SiteMap) {
 	node, identity := announcer.node, announcer.node.identity.Load()
 	if sharesMap(identity) && identity.IsServing {
 		conn.Send(transport.ServiceSiteMap, state.Encode(&pb.SiteUpdate{MapVersion: siteMap.Version, Map: siteMap, IsServing: true, History: node.admission.history.Load()}))
-	}
-	if update.IsServing && !node.host.SharesSiteHistory(update.History) {
-		node.lan.shareConn(conn)
-		node.host.RequestVerdict(conn.GetPeerIdentity().Node)
 	}
 }
 
@@ -238,7 +233,7 @@ func (node *Node) mayTakeHistory(update *pb.SiteUpdate) bool {
 }
 
 // mayTakeMap reports whether the map of an agreed peer belongs to this node's history. A rebuilt node also agrees with one
-// that has missed a restore, and the map of that one has a higher version.
+// of an abandoned history, and the map of that one has a higher version.
 func (node *Node) mayTakeMap(update *pb.SiteUpdate) bool {
 	if update.IsServing || slices.ContainsFunc(update.Leaderships, func(led *pb.Leadership) bool { return led.Group == sitemap.MapGroup }) {
 		return true

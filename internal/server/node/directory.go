@@ -36,6 +36,9 @@ type diskIdentity struct {
 	Node          uint32         `json:"node"`
 	// Authority tells apart two clusters of one name. Formats 1 and 2 lack it.
 	Authority string `json:"authority,omitempty"`
+	// Generation is cluster.Config.Generation. RestoredInode describes the directory that was given it, until a node opens that.
+	Generation    string `json:"generation,omitempty"`
+	RestoredInode string `json:"restored_inode,omitempty"`
 }
 
 func (identity diskIdentity) String() string {
@@ -53,10 +56,7 @@ func openDataDirectory(path string, expected diskIdentity) (*os.File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open data directory: %w", err)
 	}
-	err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		err = errors.New("another node process is using it")
-	}
+	err = lockDirectory(directory)
 	if err == nil {
 		err = checkIdentity(directory, expected)
 	}
@@ -67,6 +67,14 @@ func openDataDirectory(path string, expected diskIdentity) (*os.File, error) {
 		return nil, fmt.Errorf("data directory %q: %w", path, errors.Join(err, directory.Close()))
 	}
 	return directory, nil
+}
+
+func lockDirectory(directory *os.File) error {
+	err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return errors.New("another node process is using it")
+	}
+	return err
 }
 
 // restrictToOwner removes the access of other users to directory, whose databases hold the names and small files of all users.
@@ -87,28 +95,27 @@ func checkIdentity(directory *os.File, expected diskIdentity) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return createIdentity(directory, expected)
 	}
-	if err != nil {
+	expected.RestoredInode = stored.RestoredInode // Only finishRestore clears it.
+	expected.FormatVersion = max(expected.FormatVersion, stored.FormatVersion)
+	if err != nil || stored == expected {
 		return err
 	}
-	storedVersion, storedAuthority := stored.FormatVersion, stored.Authority
-	if storedVersion < format.OldestStored || storedVersion > format.Latest {
-		return fmt.Errorf("it has format version %d, and this program reads versions %d to %d: install a newer version of roamfs", storedVersion, format.OldestStored, format.Latest)
-	}
-	if expected.FormatVersion = max(expected.FormatVersion, storedVersion); stored == expected {
-		return nil
-	}
-	if stored.FormatVersion, stored.Authority = expected.FormatVersion, expected.Authority; stored != expected {
+	if stored.String() != expected.String() {
 		return fmt.Errorf("it belongs to %v, not to %v", stored, expected)
 	}
-	if storedAuthority != "" && storedAuthority != expected.Authority {
+	if stored.Authority != "" && stored.Authority != expected.Authority {
 		return fmt.Errorf("it belongs to another cluster named %q, whose certificate authority is %s, not %s. "+
 			"If this cluster has replaced its authority, delete the field \"authority\" from %s",
-			stored.Cluster, storedAuthority, expected.Authority, identityFileName)
+			stored.Cluster, stored.Authority, expected.Authority, identityFileName)
+	}
+	if stored.Generation != expected.Generation {
+		return newGenerationError(stored.Generation, expected.Generation)
 	}
 	// The earlier program must refuse the directory before anything is written that it would misread.
 	return writeIdentity(directory, expected)
 }
 
+// readIdentity fails for a format that this program cannot read.
 func readIdentity(directory *os.File) (stored diskIdentity, err error) {
 	content, err := os.ReadFile(filepath.Join(directory.Name(), identityFileName))
 	if err != nil {
@@ -116,6 +123,9 @@ func readIdentity(directory *os.File) (stored diskIdentity, err error) {
 	}
 	if err := json.Unmarshal(content, &stored); err != nil {
 		return stored, fmt.Errorf("parse %s: %w: %w", identityFileName, err, diskio.ErrDamaged)
+	}
+	if stored.FormatVersion < format.OldestStored || stored.FormatVersion > format.Latest {
+		return stored, fmt.Errorf("it has format version %d, and this program reads versions %d to %d: install a newer version of roamfs", stored.FormatVersion, format.OldestStored, format.Latest)
 	}
 	return stored, nil
 }

@@ -88,9 +88,9 @@ func (evidence *diskEvidence) classifyDisk(history multiraft.DiskHistory, isBehi
 		return pb.DiskState_DISK_STATE_CURRENT
 	case !isBehind && (evidence.isOriginal || evidence.phase == phaseNew):
 		return pb.DiskState_DISK_STATE_ORIGINAL
-	case evidence.phase == phaseServing || evidence.phase == phaseNew || isBehind && !served.IsRecorded:
+	case evidence.phase == phaseServing || evidence.phase == phaseNew || isBehind:
 		return pb.DiskState_DISK_STATE_UNPROVEN
-	case evidence.hasEarlierFormat && !evidence.hasOrigin && !isBehind:
+	case evidence.hasEarlierFormat && !evidence.hasOrigin:
 		return pb.DiskState_DISK_STATE_UPGRADED
 	default:
 		return pb.DiskState_DISK_STATE_COPIED
@@ -99,8 +99,8 @@ func (evidence *diskEvidence) classifyDisk(history multiraft.DiskHistory, isBehi
 
 // recordPosition is multiraft.Config.OnDurable. A disk that does not serve must not displace the record of one that did.
 func (evidence *diskEvidence) recordPosition(position multiraft.DiskPosition) {
-	if state := evidence.node.admission.state.Load(); isServing(state) {
-		if err := evidence.witness.storePosition(position, state.ConfirmedSites != 0); err != nil {
+	if evidence.node.admission.isServing() {
+		if err := evidence.witness.storePosition(position); err != nil {
 			evidence.node.reportFailure(fmt.Errorf("store the witness file: %w", err))
 		}
 	}

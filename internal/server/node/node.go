@@ -180,7 +180,7 @@ func (node *Node) checkCredentials(config *Config) error {
 func (node *Node) openDirectory(config *Config) (err error) {
 	identity := diskIdentity{
 		FormatVersion: format.Baseline, Cluster: config.Cluster.Name, ShardCount: config.Cluster.ShardCount, Site: node.site, Node: node.number,
-		Authority: config.Credentials.GetAuthorityID(),
+		Authority: config.Credentials.GetAuthorityID(), Generation: config.Cluster.Generation,
 	}
 	if node.directory, err = openDataDirectory(config.DataDirectory, identity); err != nil {
 		return err
@@ -190,6 +190,9 @@ func (node *Node) openDirectory(config *Config) (err error) {
 		return err
 	}
 	node.closers = append(node.closers, node.evidence.Close)
+	if err := finishRestore(node.directory, node.evidence.witness); err != nil {
+		return err
+	}
 	siteMap, err := loadSiteMap(node.directory)
 	if err != nil {
 		return err
@@ -220,6 +223,7 @@ func (node *Node) openNetwork(config *Config) (err error) {
 	node.auditor = newAuditor(node.site, node.number, node.router.sendMessage)
 	node.learners = newLearners(node)
 	node.endpoint = transport.NewEndpoint(config.Credentials, node.logger)
+	node.endpoint.SetGeneration(config.Cluster.Generation)
 	node.addCloser(node.endpoint.Close)
 	node.formats.BeforeRaise = node.endpoint.RequireFormat
 	if err := node.applyFormatStages(node.watcher.GetMap()); err != nil {

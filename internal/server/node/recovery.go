@@ -117,7 +117,7 @@ func (node *Node) askAboutRemoval(ctx context.Context, site uint32, remote clust
 }
 
 // recordRemoval suspends this site, which site has removed in history. If that lacks the position which this site has stored,
-// one of the two has missed a restore. Nothing shows which, so the suspension is not stored.
+// one of the two runs on wrong disks. Nothing shows which, so the suspension is not stored.
 func (node *Node) recordRemoval(ctx context.Context, site uint32, history *pb.SiteHistory) {
 	stored, err := node.loadPosition(ctx, site)
 	if err == nil && len(history.GetRuns()) > 0 && (stored.RecordedPosition == nil || sitemap.ContainsPosition(history, stored.RecordedPosition)) {
@@ -127,7 +127,7 @@ func (node *Node) recordRemoval(ctx context.Context, site uint32, history *pb.Si
 	}
 }
 
-// answerRemovedSite replaces the response to each request of site. It asks the leader, because this node may have missed a restore.
+// answerRemovedSite replaces the response to each request of site. It asks the leader, because this node may run on a wrong disk.
 func (node *Node) answerRemovedSite(ctx context.Context, site uint32) (transport.Payload, error) {
 	response, err := node.callLeader(ctx, sitemap.MapGroup, &pb.AdminRequest{Site: node.site, Kind: &pb.AdminRequest_ConfirmRemoval{ConfirmRemoval: site}})
 	if err != nil {

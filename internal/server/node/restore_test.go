@@ -74,7 +74,7 @@ func TestWrongDisksServeNothingAndTheCurrentOnesServeAgain(t *testing.T) {
 		"one site, empty":          {1, keepDisk, keepDisk, false, outdatedCause},
 		"one site, copy":           {1, copyToBackup, restoreBackup, false, unprovenCause},
 		"in a cut, empty":          {2, keepDisk, keepDisk, true, outdatedCause},
-		"in a cut, original inode": {2, createSnapshot, restoreBackup, true, waitingCause},
+		"in a cut, original inode": {2, createSnapshot, restoreBackup, true, unprovenCause},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -161,7 +161,7 @@ func TestSiteThatIsNotAdmittedIsNotRecorded(t *testing.T) {
 
 	// Site 3 has seen nothing after the backup, and answers before site 2 can object.
 	c.SetSiteDown(2, true)
-	restartSite(t, c, parkDisk(restoreBackup))
+	restartSite(t, c, parkDisk(func(path string) error { return errors.Join(replaceMachine(path), restoreBackup(path)) }))
 	c.GetLink(1, 3).SetDown(false)
 	c.WaitUntil("site 3 has answered", func() bool {
 		suspension := c.Admin.GetSiteStatus(t.Context(), 1).Suspension // After a failed request, its error follows the name of site 2.

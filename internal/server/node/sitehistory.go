@@ -53,9 +53,6 @@ func (replica *mapReplica) runHistory(ctx context.Context, term uint64) {
 	defer reports.Wait()
 	for delay := time.Duration(0); clock.SleepFor(ctx, delay) == nil; delay = clock.GetTickDelay(historyInterval) {
 		history, err := run.advanceHistory(ctx)
-		if err == nil && run.isRemovalUndone(ctx, history) {
-			history, err = run.commitChange(ctx, &pb.HistoryCommand{Kind: &pb.HistoryCommand_RecordObjections{}, WithdrawnObjections: 1 << node.site})
-		}
 		if err != nil {
 			return
 		}
@@ -94,28 +91,6 @@ func (run *historyRun) commitChange(ctx context.Context, command *pb.HistoryComm
 	result, err := run.replica.commitHistoryCommand(ctx, run.term, command)
 	history, _ := result.(*pb.SiteHistory)
 	return history, err
-}
-
-// isRemovalUndone reports whether history stores the site's removal, although all other sites agree with it within confirmationTimeout.
-// No site agrees with one that it has removed, so the removal was reported by nodes that had missed a restore.
-func (run *historyRun) isRemovalUndone(ctx context.Context, history *pb.SiteHistory) bool {
-	node := run.replica.node
-	if history.ObjectingSites != 1<<node.site {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	for _, site := range node.listOtherSites() {
-		for run.agreeingSites.Load()&(1<<site) == 0 {
-			if node.admission.isOutdated() || node.admission.isServing() || clock.SleepFor(ctx, reportRetryInterval) != nil {
-				return false
-			}
-			queryContext, cancelQuery := context.WithTimeout(ctx, confirmationSilence)
-			_ = run.reportHistory(queryContext, site, history, true) // A failed query is repeated.
-			cancelQuery()
-		}
-	}
-	return run.agreeingSites.Load() != 0
 }
 
 // storeObjections makes a suspension that nobody might repeat outlast a restart.

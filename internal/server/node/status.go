@@ -35,7 +35,7 @@ func (node *Node) serveQuery(ctx context.Context, query pb.AdminQuery) (*pb.Admi
 	}
 }
 
-// getReportedMap omits the removed sites unless the node serves. It may have missed a restore, and a command completes each removal that it learns of.
+// getReportedMap omits the removed sites unless the node serves. It may run on a wrong disk, and a command completes each removal that it learns of.
 func (node *Node) getReportedMap() *pb.SiteMap {
 	siteMap := node.watcher.GetMap()
 	if identity := node.host.GetIdentityStatus(); siteMap.RemovedSites != 0 && (!identity.IsServing || identity.NeedsRenewal) {

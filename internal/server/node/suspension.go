@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -17,17 +16,16 @@ func (admission *siteAdmission) describeSuspension() (cause string, needsAdminis
 	}
 	siteName := node.getSiteName(node.site)
 	if state.LastingObjections&(1<<node.site) != 0 {
-		return siteName + " was removed from the cluster: it can return only as a new site, with empty disks. " +
-			"If a restore has undone the removal, start the restored nodes of all other sites, then stop all of its nodes and start them again", true
+		return siteName + " was removed from the cluster: it can return only as a new site, with empty disks", true
 	}
 	if state.ObjectingSites&(1<<node.site) != 0 {
 		return fmt.Sprintf("%s was removed from the cluster by a site with another history. "+
-			"If nodes of that site have missed a restore, start its restored nodes, then stop all nodes of %[1]s and start them again", siteName), true
+			"If that site runs on wrong disks, start it on the current ones, then stop all nodes of %[1]s and start them again", siteName), true
 	}
 	for _, site := range node.listOtherSites() {
 		if state.ObjectingSites&(1<<site) != 0 {
 			return fmt.Sprintf("the disks of %s are outdated: they were emptied or restored from a backup, and %s has seen a later state. "+
-				"Stop all nodes of %[1]s and start them on the current disks, or restore all sites from one backup", siteName, node.getSiteName(site)), true
+				"Stop all nodes of %[1]s and start them on the current disks, or restore all sites from one backup with \"roamfs generation begin\"", siteName, node.getSiteName(site)), true
 		}
 	}
 	acceptCommand := fmt.Sprintf(`"roamfs site accept-disks %s"`, siteName)
@@ -48,9 +46,12 @@ func (admission *siteAdmission) describeSuspension() (cause string, needsAdminis
 			"Otherwise found it with %s", siteName, admin.NewDisksCause, acceptCommand), true
 	case len(identity.ObjectingNodes) > 0 && identity.Incarnation != 0:
 		return node.describeObjection(identity.ObjectingNodes), admission.hasTimedOut()
-	case bestState == pb.DiskState_DISK_STATE_UNPROVEN || bestState == pb.DiskState_DISK_STATE_COPIED && len(node.listOtherSites()) == 0:
+	case bestState == pb.DiskState_DISK_STATE_COPIED && len(node.listOtherSites()) == 0:
+		return fmt.Sprintf("the disks of %s %s: they are copies, and no other site can prove them current. "+
+			"Start its nodes on the current disks or, after a restore or a move, run %s", siteName, admin.UnprovenDisksCause, acceptCommand), true
+	case bestState == pb.DiskState_DISK_STATE_UNPROVEN:
 		return fmt.Sprintf("the disks of %s %s: they were copied or rolled back, and no other site can prove them current. "+
-			"Start its nodes on the current disks, or run %s", siteName, admin.UnprovenDisksCause, acceptCommand), true
+			"Start its nodes on the current disks, declare a restore of the cluster with \"roamfs generation begin\", or run %s", siteName, admin.UnprovenDisksCause, acceptCommand), true
 	case identity.VerifiedRunID == 0 && len(identity.MissingNodes) > 0:
 		return fmt.Sprintf("%s is waiting for %s", node.formatNodeNames(node.number), node.formatNodeNames(identity.MissingNodes[0])), false
 	}
@@ -78,14 +79,9 @@ func (admission *siteAdmission) describeSuspension() (cause string, needsAdminis
 }
 
 func (node *Node) describeObjection(objectingNodes []uint32) string {
-	name, siteName, removedNodes := node.formatNodeNames(node.number), node.getSiteName(node.site), node.watcher.GetMap().RemovedNodes
-	cause := fmt.Sprintf("%s %s %s lacks", node.formatNodeNames(objectingNodes...), admin.ObjectionCause, name)
-	if slices.ContainsFunc(objectingNodes, func(number uint32) bool { return !slices.Contains(removedNodes, number) }) {
-		return fmt.Sprintf("%s. Start the nodes of %s on their current disks. "+
-			"If the first has missed a restore, stop all nodes, empty its data directory, and start them again", cause, siteName)
-	}
-	return fmt.Sprintf("%s. The first was removed, but runs on a restored disk. If that restore is the latest, move the data directory of %s aside. "+
-		"Otherwise stop the machines of all removed nodes, and restart the nodes of %s", cause, name, siteName)
+	return fmt.Sprintf("%s %s %s lacks. Start the nodes of %s on their current disks. "+
+		"If the disk of the first is to be given up, stop all nodes, empty its data directory, and start them again",
+		node.formatNodeNames(objectingNodes...), admin.ObjectionCause, node.formatNodeNames(node.number), node.getSiteName(node.site))
 }
 
 func (node *Node) formatNodeNames(numbers ...uint32) string {

@@ -148,10 +148,10 @@ func (node *Node) adoptMap(siteMap *pb.SiteMap, isOtherHistory bool) error {
 	return nil
 }
 
-// exitAfterRemoval handles the update of a serving peer that does not agree with this node, and whose map has removed it. That peer may have
-// missed a restore. So its map is not stored.
+// exitAfterRemoval handles the update of a serving peer that does not agree with this node, and whose map has removed it. That peer may run
+// on a wrong disk. So its map is not stored.
 func (node *Node) exitAfterRemoval(update *pb.SiteUpdate) {
-	if node.host.ObeysRemoval(update.Node, update.History) {
+	if node.host.ObeysRemoval(update.History) {
 		node.reportFailure(fmt.Errorf("%w, according to %s", newRemovalError(node.clusterFile, node.number), node.formatNodeNames(update.Node)))
 	}
 }

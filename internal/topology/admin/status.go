@@ -19,7 +19,7 @@ type Status struct {
 	Links                 []LinkStatus `json:"links"`
 	MovesInFlight         uint64       `json:"moves_in_flight"`
 	UnderReplicatedShards int          `json:"under_replicated_shards"`
-	// RunningRemovedSites have answered, although another site reports their removal. That site may have missed a restore.
+	// RunningRemovedSites have answered, although another site reports their removal. That site may run on wrong disks.
 	RunningRemovedSites []string `json:"running_removed_sites,omitempty"`
 }
 

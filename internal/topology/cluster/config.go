@@ -21,6 +21,9 @@ import (
 // FormatVersion is the version of the cluster file format.
 const FormatVersion = 1
 
+// GenerationLength is the number of hexadecimal digits of a Config.Generation.
+const GenerationLength = 32
+
 // RootSite is the number of the site that creates the root directory.
 const RootSite = 1
 
@@ -42,6 +45,8 @@ const (
 type Config struct {
 	Name       string `toml:"name"`
 	ShardCount uint32 `toml:"shard_count"`
+	// Generation is the random ID that the last restore has given the cluster, or empty.
+	Generation string `toml:"generation"`
 	// ReplacementTimeout is zero for the default. Read it with GetReplacementTimeout.
 	ReplacementTimeout tomlfile.Duration `toml:"replacement_timeout"`
 	// ScrubPause is zero for the default. Read it with GetScrubPause.

@@ -89,6 +89,9 @@ func (c *Config) Format() []byte {
 		serials[index] = strconv.Quote(serial)
 	}
 	fmt.Fprintf(&content, headerFormat, FormatVersion, c.Name, c.ShardCount, c.GetReplacementTimeout(), c.GetScrubPause(), strings.Join(serials, ", "))
+	if c.Generation != "" {
+		fmt.Fprintf(&content, "\n# Written by the last restore. Processes and data directories with another value are refused.\ngeneration = %q\n", c.Generation)
+	}
 	if c.Placement != "" {
 		fmt.Fprintf(&content, "\n# When fragments move: %q, or %q for measurements only.\nplacement = %q\n", PlacementByDemand, PlacementOnAccess, c.Placement)
 	}

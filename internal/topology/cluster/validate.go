@@ -15,9 +15,10 @@ import (
 
 var (
 	// namePattern keeps names usable as file names and in comma-separated arguments.
-	namePattern   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-	serialPattern = regexp.MustCompile(`^[0-9A-Fa-f]+(:[0-9A-Fa-f]+)*$`)
-	hostPattern   = regexp.MustCompile(`^[A-Za-z0-9._:%-]+$`)
+	namePattern       = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+	serialPattern     = regexp.MustCompile(`^[0-9A-Fa-f]+(:[0-9A-Fa-f]+)*$`)
+	generationPattern = regexp.MustCompile(fmt.Sprintf(`^([0-9a-f]{%d})?$`, GenerationLength))
+	hostPattern       = regexp.MustCompile(`^[A-Za-z0-9._:%-]+$`)
 )
 
 // Validate returns a *tomlfile.FieldError for the first invalid field.
@@ -31,6 +32,9 @@ func (c *Config) Validate() error {
 	)
 	if err != nil {
 		return err
+	}
+	if !generationPattern.MatchString(c.Generation) {
+		return tomlfile.NewFieldError("generation", "%q must be the %d hexadecimal digits that \"roamfs generation begin\" has written", c.Generation, GenerationLength)
 	}
 	for index, serial := range c.RevokedSerials {
 		if !serialPattern.MatchString(serial) {

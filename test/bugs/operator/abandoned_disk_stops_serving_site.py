@@ -31,7 +31,7 @@ def run_restore(cluster):
     cluster.stop_nodes(*ALL_NODES)
     os.rename(data, abandoned)
     copy_directory(backup, data)
-    cluster.start_nodes(*ALL_NODES)
+    cluster.start_restored_nodes(*ALL_NODES)
     cluster.wait_until_healthy()
     path = cluster.start_mount("tokyo-ws", "tokyo") / "shot/scene.usd"
     os.mkdir(path.parent)
@@ -43,6 +43,7 @@ def run_restore(cluster):
     os.rename((backup if IS_CONTROL else abandoned) / WRONG_NODE, data / WRONG_NODE)
     cluster.start_nodes(WRONG_NODE)
     time.sleep(12)
+    report_result(f"{WRONG_NODE} refuses the disk", "it has cluster generation" in cluster.read_log(WRONG_NODE), True)
     print(f"tokyo: {cluster.describe_site('tokyo')}")
     report_result(f"the file while {WRONG_NODE} runs on a wrong disk", read_file(path), CONTENT)
     cluster.stop_nodes(WRONG_NODE)

@@ -35,7 +35,7 @@ def check_restore(cluster):
     restored_names = [name for name in NODE_NAMES if name != "tokyo-3"]
     for name in restored_names:
         copy_directory(cluster.directory / "backup" / name, cluster.get_data_directory(name))
-    cluster.start_nodes(*restored_names)
+    cluster.start_restored_nodes(*restored_names)
     time.sleep(4)
     cluster.run_admin_command("site", "accept-disks", "tokyo")
     set_root_mode(cluster, SAVED_MODE)

@@ -3,7 +3,7 @@
 
 After the backup, london is lost and removed. Both sites are then restored, with the backup's cluster file, while tokyo-3 is down, and london saves a file.
 Then tokyo's two running nodes crash, and tokyo-3 boots 10 s before them.
-docs/backup.md: "A machine that was down during the restore is rebuilt from its site when it returns."
+docs/backup.md: "nothing that misses the restore can change or stop the restored cluster."
 
 --no-crash has no fault after the restore: tokyo-3 returns when london's restored nodes have started and tokyo's have not yet.
 --majority starts all of tokyo's abandoned disks beside london's copies, and restores tokyo only then.
@@ -53,21 +53,20 @@ def check_restore(cluster):
         if name not in abandoned_names:
             copy_directory(backup_directory / name, cluster.get_data_directory(name))
     cluster.cluster_file.write_text(backup_cluster_file)
-    cluster.start_nodes(*list_node_names("london"))
+    cluster.start_restored_nodes(*list_node_names("london"))
     if HAS_MAJORITY:
         if not IS_CONTROL:
             cluster.start_nodes(*abandoned_names)
-            wait_until(lambda: "was removed" in cluster.read_log("london-1"), "london learns of its removal")
-            time.sleep(3)
+            time.sleep(8)
+            report_result("london has logged its removal", "was removed" in cluster.read_log("london-1"), False)
         cluster.stop_nodes(*cluster.nodes)
         for name in abandoned_names:
             copy_directory(backup_directory / name, cluster.get_data_directory(name))
-        cluster.start_nodes(*node_names)
-        time.sleep(4)
-        cluster.run_admin_command("site", "accept-disks", "tokyo", check=False)  # tokyo has served alone since the backup.
+        cluster.start_restored_nodes(*abandoned_names, begins_generation=False)
+        cluster.start_nodes(*list_node_names("london"))
         return check_london(cluster, "after-restore", content)
     if HAS_CRASH:
-        cluster.start_nodes("tokyo-1", "tokyo-2")
+        cluster.start_restored_nodes("tokyo-1", "tokyo-2", begins_generation=False)
         wait_until(lambda: are_sites_serving(cluster), "the restored sites serve")
         save_at_london(cluster, content)
         cluster.stop_nodes("tokyo-1", "tokyo-2", signal_number=signal.SIGKILL)
@@ -75,23 +74,15 @@ def check_restore(cluster):
         cluster.start_nodes("tokyo-3")
     time.sleep(10)
     report_result("the sites in `status`", list(cluster.get_status()), SITE_NAMES)
-    cluster.start_nodes("tokyo-1", "tokyo-2")
+    if HAS_CRASH:
+        cluster.start_nodes("tokyo-1", "tokyo-2")
+    else:
+        cluster.start_restored_nodes("tokyo-1", "tokyo-2", begins_generation=False)
     if IS_CONTROL:
         wait_until(lambda: are_sites_serving(cluster), "the sites serve")
         cluster.start_nodes("tokyo-3")
     time.sleep(5)
-    if HAS_CRASH or IS_CONTROL:
-        check_london(cluster, "first-check", content)
-    else:
-        # tokyo's copies have never served, so they obey the objection of tokyo-3 until it is emptied.
-        cause = cluster.describe_site("london")
-        report_result("first-check: london", cause, "london is waiting for tokyo", cause.startswith("london is waiting for tokyo"))
-        cause = cluster.describe_site("tokyo")
-        report_result("first-check: tokyo's suspension", cause, "tokyo-3 has seen a state", "tokyo-3 has seen a state" in cause)
-        for site in SITE_NAMES:
-            actual = read_file(cluster.start_mount(f"{site}-reader", site) / "shot" / "saved")
-            report_result(f"first-check: a read at {site}", actual[:9], "errno 113")
-            cluster.stop_mount(f"{site}-reader")
+    check_london(cluster, "first-check", content)
 
     # The remedy of docs/backup.md, and `site accept-disks`.
     cluster.stop_nodes(*cluster.nodes)

@@ -3,7 +3,7 @@
 
 tokyo has five nodes, all of them in the backup. After the backup, tokyo-1 and tokyo-2 are drained and removed. The cluster is restored, with the backup's
 cluster file, while tokyo-4 and tokyo-5 are down, and saves a file. Then tokyo-3 crashes, the two absent nodes boot, and tokyo-3 restarts.
-docs/backup.md: "A machine that was down during the restore is rebuilt from its site when it returns."
+docs/backup.md: "nothing that misses the restore can change or stop the restored cluster."
 
 --paused has two sites and no crash. Only tokyo-5 misses the restore, because it is paused, and then resumes.
 --control drains tokyo-1 and tokyo-2 without removing them.
@@ -46,7 +46,7 @@ def check_restore(cluster):
     for name in restored_names:
         copy_directory(backup_directory / name, cluster.get_data_directory(name))
     cluster.cluster_file.write_text(backup_cluster_file)
-    cluster.start_nodes(*restored_names)
+    cluster.start_restored_nodes(*restored_names)
     if len(SITE_NAMES) == 1:
         time.sleep(4)
         cluster.run_admin_command("site", "accept-disks", "tokyo")

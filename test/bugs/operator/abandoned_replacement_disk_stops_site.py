@@ -30,7 +30,7 @@ def run_restore(cluster):
     cluster.stop_nodes(*node_names)
     os.rename(data_directory, cluster.directory / "abandoned")
     copy_directory(cluster.directory / "backup", data_directory)
-    cluster.start_nodes(*node_names)
+    cluster.start_restored_nodes(*node_names)
     cluster.wait_until_healthy()
     path = cluster.start_mount("tokyo-ws", "tokyo") / "saved"
     write_file(path, b"current")

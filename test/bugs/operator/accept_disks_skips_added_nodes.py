@@ -29,7 +29,7 @@ def run_restore(cluster):
         copy_directory(backup_directory / name, cluster.get_data_directory(name))
     if not IS_CONTROL:
         shutil.rmtree(cluster.get_data_directory("tokyo-1"))
-    cluster.start_nodes(*node_names)
+    cluster.start_restored_nodes(*node_names)
     time.sleep(4)
     print("     status:", cluster.describe_site("tokyo"))
     output = cluster.run_admin_command("status").stdout

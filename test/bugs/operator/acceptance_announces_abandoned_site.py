@@ -31,7 +31,8 @@ def check_restore(cluster):
     cluster.stop_nodes(*names, *added_names)
     for name in names:
         copy_directory(cluster.directory / name, cluster.get_data_directory(name))
-    cluster.start_nodes(*names)
+    cluster.start_restored_nodes(*names)
+    cluster.set_generation(cluster.admin_directory / "backup.toml")
     cluster.run_command("site", "accept-disks", "tokyo", "--cert", "admin.pem", "--cluster", "backup.toml" if IS_CONTROL else "cluster.toml")
     write_file(cluster.start_mount("tokyo", "tokyo") / "file", b"saved after the restore")
     cluster.stop_mount("tokyo")

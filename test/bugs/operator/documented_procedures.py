@@ -48,7 +48,7 @@ def restore_cluster(cluster):
     cluster.stop_nodes(*names)
     copy_directory(cluster.directory / "backup", cluster.directory / "data")
     shutil.rmtree(cluster.get_data_directory("tokyo-2"))
-    cluster.start_nodes(*names)
+    cluster.start_restored_nodes(*names)
     contents.clear()
     contents.update(saved_contents)
     for site in SITE_NAMES:

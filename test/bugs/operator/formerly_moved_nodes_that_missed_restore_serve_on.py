@@ -2,8 +2,7 @@
 """Nodes that missed a restore are never rebuilt if their disks were once copied, and only nodes that they have removed lead.
 
 tokyo has five nodes, and is moved to new disks. After a later backup, tokyo-1 and tokyo-2 are drained and removed. The site is restored while tokyo-4 and
-tokyo-5 are paused, tokyo-3 is restarted, and the two resume. docs/backup.md: such a machine "is rebuilt from its site when it returns", and such a
-majority serves only "until a restored node or another site answers".
+tokyo-5 are paused, tokyo-3 is restarted, and the two resume. They must not serve the restored cluster's mounts, and are rebuilt once they are emptied.
 
 --stopped stops the two nodes instead. --replaced-disks replaces their disks in turn instead of the move. --control leaves the move out.
 """
@@ -30,10 +29,10 @@ def back_up_site(cluster):
     copy_directory(cluster.directory / "data", cluster.directory / "backup")
 
 
-def start_on_copies(cluster, names):
+def start_on_copies(cluster, names, start_nodes):
     for name in names:
         copy_directory(cluster.directory / "backup" / name, cluster.get_data_directory(name))
-    cluster.start_nodes(*names)
+    start_nodes(*names)
     time.sleep(3)
     cluster.run_admin_command("site", "accept-disks", "tokyo")
 
@@ -50,7 +49,7 @@ def check_restore(cluster):
             cluster.wait_until_healthy()
     elif not IS_CONTROL:
         back_up_site(cluster)
-        start_on_copies(cluster, NODE_NAMES)
+        start_on_copies(cluster, NODE_NAMES, cluster.start_nodes)
         cluster.wait_until_healthy()
     save_version(cluster, b"backup")
     back_up_site(cluster)
@@ -67,7 +66,7 @@ def check_restore(cluster):
         cluster.nodes[name].send_signal(signal.SIGSTOP)
     cluster.stop_nodes("tokyo-3", *ABSENT_NAMES * (not IS_PAUSED))
     cluster.cluster_file.write_text(backup_cluster_file)
-    start_on_copies(cluster, RESTORED_NAMES)
+    start_on_copies(cluster, RESTORED_NAMES, cluster.start_restored_nodes)
     save_version(cluster, b"current")
     cluster.stop_nodes("tokyo-3")
     time.sleep(2)
@@ -82,8 +81,7 @@ def check_restore(cluster):
     def list_rebuilt_nodes():
         return [name for name, offset in log_offsets.items() if "under a new incarnation" in cluster.read_log(name)[offset:]]
 
-    poll_until(lambda: list_rebuilt_nodes() == ABSENT_NAMES, 15)
-    report_result("rebuilt nodes", list_rebuilt_nodes(), ABSENT_NAMES)
+    time.sleep(8)
     print(cluster.run_admin_command("status", check=False).stdout)
     contents, saved_names = [], []
     for index in range(10):
@@ -96,6 +94,9 @@ def check_restore(cluster):
         if sum(isinstance(content, str) for content in contents) > 1:
             break
     report_result("the file on new mounts", contents, [b"current"] * 10)
+    cluster.rebuild_missed_nodes(*ABSENT_NAMES)
+    poll_until(lambda: list_rebuilt_nodes() == ABSENT_NAMES, 15)
+    report_result("rebuilt nodes", list_rebuilt_nodes(), ABSENT_NAMES)
     cluster.stop_nodes(*ABSENT_NAMES)
     mount_path = cluster.start_mount("last-reader", "tokyo")
     report_result("saved files that the restored nodes lack", {name: actual for name in saved_names if (actual := read_file(mount_path / name)) != b"new"}, {})

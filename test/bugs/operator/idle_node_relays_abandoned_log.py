@@ -28,10 +28,10 @@ def read_version(cluster):
     return content
 
 
-def start_on_copies(cluster, *names):
+def start_on_copies(cluster, *names, begins_generation=False):
     for name in names:
         copy_directory(cluster.directory / "backup" / name, cluster.get_data_directory(name))
-    cluster.start_nodes(*names)
+    cluster.start_restored_nodes(*names, begins_generation=begins_generation)
     time.sleep(4)
 
 
@@ -45,7 +45,7 @@ def check_restore(cluster):
     save_version(cluster, b"abandoned")
     cluster.stop_nodes(*cluster.nodes)
 
-    start_on_copies(cluster, *RESTORED_NAMES)
+    start_on_copies(cluster, *RESTORED_NAMES, begins_generation=True)
     cluster.run_admin_command("site", "accept-disks", "tokyo", check=False)
     wait_until(lambda: cluster.describe_site("tokyo") == "serves", "the restored site is admitted")
     time.sleep(3)

@@ -44,10 +44,10 @@ def run_restore(cluster):
     copy_directory(cluster.directory / "backup", cluster.directory / "data")
     shutil.rmtree(cluster.get_data_directory(NODE_WITHOUT_COPY))
     started_nodes = [name for name in ALL_NODES if name != NODE_WITHOUT_COPY or "--down" not in sys.argv]
-    cluster.start_nodes(*[name for name in started_nodes if name != LATE_NODE or IS_CONTROL])
+    cluster.start_restored_nodes(*[name for name in started_nodes if name != LATE_NODE or IS_CONTROL])
     if not IS_CONTROL:
         time.sleep(8)
-        cluster.start_nodes(LATE_NODE)
+        cluster.start_restored_nodes(LATE_NODE, begins_generation=False)
     poll_until(lambda: is_serving(cluster), 30)
     status = cluster.run_admin_command("status", check=False).stdout
     if "accept-disks" in status:

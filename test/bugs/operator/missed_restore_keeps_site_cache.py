@@ -73,7 +73,7 @@ def run_restore(cluster):
     cluster.stop_nodes(*RESTORED_NODES)
     for name in RESTORED_NODES:
         copy_directory(cluster.directory / "backup" / name, cluster.get_data_directory(name))
-    cluster.start_nodes(*RESTORED_NODES)
+    cluster.start_restored_nodes(*RESTORED_NODES)
     wait_until(lambda: is_serving(cluster), "both restored sites serve")
     cluster.start_mount("vancouver-ws", "vancouver")
     extract_frames(owner_directory, reversed(FRAME_NUMBERS))
@@ -82,6 +82,8 @@ def run_restore(cluster):
     if IS_CONTROL:
         shutil.rmtree(cluster.get_data_directory(ABSENT_NODE))
     cluster.start_nodes(ABSENT_NODE)
+    time.sleep(3)
+    cluster.rebuild_missed_nodes(ABSENT_NODE)
     cluster.wait_until_healthy()
     # A rolling restart gives the leaderships to the node that has returned.
     for name in ("tokyo-1", "tokyo-2"):

@@ -39,7 +39,7 @@ def run_restore(cluster):
     for name in node_names:
         copy_directory(backup_directory / name, cluster.get_data_directory(name))
     cluster.cluster_file.write_text(backup_cluster_file)
-    cluster.start_nodes(*node_names)
+    cluster.start_restored_nodes(*node_names)
     cluster.wait_until_healthy()
     contents = {}
     for site in ("tokyo", "london"):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node that served in one restore and missed the next is not rebuilt (docs/backup.md), if a node that missed the first one leads.
+"""A node that served in one restore and missed the next must be rebuilt once it is emptied, also if a node that missed the first one leads.
 
 With --control, all nodes take part in the first restore.
 """
@@ -22,7 +22,7 @@ def restore_nodes(cluster: Cluster, backup_name: str, names: list) -> None:
     cluster.stop_nodes(*cluster.nodes)
     for name in names:
         copy_directory(cluster.directory / backup_name / name, cluster.get_data_directory(name))
-    cluster.start_nodes(*names)
+    cluster.start_restored_nodes(*names)
     time.sleep(4)
     cluster.run_admin_command("site", "accept-disks", "tokyo")
     wait_until(lambda: is_serving(cluster), "the restored site serves")
@@ -43,6 +43,8 @@ def check_restores(cluster: Cluster) -> None:
     write_file(mount_path / "saved", content)
     cluster.start_nodes("tokyo-3")
     time.sleep(3)
+    report_result("tokyo serves beside the other generation", bool(is_serving(cluster)), True)
+    cluster.rebuild_missed_nodes("tokyo-3")
     is_rebuilt = poll_until(lambda: is_serving(cluster) and not get_site(cluster)["under_replicated_shards"], 30)
     print(cluster.run_admin_command("status", check=False).stdout, cluster.read_log("tokyo-3")[-1200:])
     report_result("tokyo-3 is rebuilt within 30 s", bool(is_rebuilt), True)

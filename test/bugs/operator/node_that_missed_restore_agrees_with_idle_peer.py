@@ -29,7 +29,7 @@ def restore_nodes(cluster: Cluster, names: list) -> None:
     cluster.stop_nodes(*cluster.nodes)
     for name in names:
         copy_directory(cluster.directory / "backup" / name, cluster.get_data_directory(name))
-    cluster.start_nodes(*names)
+    cluster.start_restored_nodes(*names)
     if not OTHER_NAMES:
         time.sleep(4)
         cluster.run_admin_command("site", "accept-disks", "tokyo")

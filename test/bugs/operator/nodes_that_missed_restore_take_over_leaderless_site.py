@@ -3,7 +3,7 @@
 
 tokyo has five nodes, all of them in the backup. After the backup, tokyo-1 and tokyo-2 are drained and london is removed. The cluster is restored
 while tokyo-4 and tokyo-5 are down, and saves new files. Then tokyo's three running nodes crash, and all five start.
-docs/backup.md: "A machine that was down during the restore is rebuilt from its site when it returns."
+docs/backup.md: "nothing that misses the restore can change or stop the restored cluster."
 
 --keep-london leaves out the site removal, and --one-site has no london at all. --no-drain leaves out the drains, and passes.
 --added-node has three founders, of which tokyo-3 misses the restore, and the added tokyo-4, as the script of bug 126. --one-crash then kills only tokyo-1.
@@ -53,7 +53,7 @@ def check_restore(cluster: Cluster) -> None:
     for name in restored_names:
         copy_directory(backup_directory / name, cluster.get_data_directory(name))
     cluster.cluster_file.write_text(backup_cluster_file)
-    cluster.start_nodes(*restored_names)
+    cluster.start_restored_nodes(*restored_names)
     if len(SITE_NAMES) == 1:
         time.sleep(4)
         cluster.run_admin_command("site", "accept-disks", "tokyo")

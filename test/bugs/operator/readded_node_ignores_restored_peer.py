@@ -32,7 +32,7 @@ def check_restore(cluster):
     copy_directory(cluster.directory / "backup", cluster.directory / "data")
     if IS_CONTROL:
         cluster.cluster_file.write_text(earlier_content)
-    cluster.start_nodes(*names)
+    cluster.start_restored_nodes(*names)
     cluster.wait_until_healthy()
     print(cluster.run_admin_command(*addition).stderr.strip())
     cluster.install_cluster_file("tokyo-4")

@@ -33,7 +33,7 @@ def save_version(cluster, content):
 def restore_nodes(cluster, names):
     for name in names:
         copy_directory(cluster.directory / "backup" / name, cluster.get_data_directory(name))
-    cluster.start_nodes(*names)
+    (cluster.start_nodes if "--move" in sys.argv else cluster.start_restored_nodes)(*names)
     if len(SITE_NAMES) == 1:
         time.sleep(3)
         cluster.run_admin_command("site", "accept-disks", "tokyo")
@@ -82,6 +82,7 @@ def check_removed_nodes(cluster):
         cluster.stop_nodes(*[name for name in names if name in cluster.nodes])
 
     old_paths = [path for name in REMOVED_NODES for path in (cluster.get_data_directory(name), cluster.admin_directory / f"certs/{name}.pem.witness")]
+    old_cluster_files = {path: path.read_text() for path in (cluster.directory / "etc" / f"{name}.toml" for name in REMOVED_NODES)}
     old_paths *= not IS_PAUSED
     for path in old_paths:
         path.rename(f"{path}.old")
@@ -104,6 +105,8 @@ def check_removed_nodes(cluster):
     for path in old_paths:
         shutil.rmtree(path, ignore_errors=True)
         shutil.move(f"{path}.old", path)
+    for path, content in old_cluster_files.items():
+        path.write_text(content)
     log_offsets = {name: len(cluster.read_log(name)) for name in CURRENT_NODES}
     for name in REMOVED_NODES * (not IS_CONTROL):
         if IS_PAUSED:
@@ -133,6 +136,7 @@ def check_removed_nodes(cluster):
         cluster.stop_nodes(*CURRENT_NODES)
         for name in REMOVED_NODES + CURRENT_NODES + ["tokyo-ws"]:
             shutil.copy(cluster.admin_directory / "restored.toml", cluster.directory / "etc" / f"{name}.toml")
+            cluster.set_generation(cluster.directory / "etc" / f"{name}.toml")
         cluster.start_nodes(*CURRENT_NODES)
         time.sleep(3)
         cluster.start_nodes(*REMOVED_NODES)

@@ -47,7 +47,7 @@ def check_removed_nodes(cluster):
     restored_names = [name for name in names if old_paths or name not in REMOVED_NODES]
     for name in restored_names:
         copy_directory(backup / name, cluster.get_data_directory(name))
-    cluster.start_nodes(*restored_names)
+    (cluster.start_nodes if IS_CONTROL else cluster.start_restored_nodes)(*restored_names)
     if len(SITE_NAMES) == 1:
         time.sleep(4)
         cluster.run_admin_command("site", "accept-disks", "tokyo")
@@ -73,6 +73,10 @@ def check_removed_nodes(cluster):
         shutil.move(f"{path}.old", path)
     renewal_counts = {name: cluster.read_log(name).count("under a new incarnation") for name in cluster.nodes}
     cluster.start_nodes(*REMOVED_NODES)
+    if not IS_CONTROL:
+        time.sleep(5)
+        report_result("the removed node logs the cause", "generation" in cluster.read_log(REMOVED_NODES[0]), True)
+        cluster.rebuild_missed_nodes(*REMOVED_NODES)
     poll_until(lambda: all(cluster.nodes[name].poll() is not None for name in REMOVED_NODES), 25)
     report_result("removed nodes that still run", [name for name in REMOVED_NODES if cluster.nodes[name].poll() is None], [])
     for name in REMOVED_NODES:

@@ -13,7 +13,7 @@ def run_restore_before_site_add(cluster):
         names = list(cluster.nodes)
         cluster.stop_nodes(*names)
         copy_directory(cluster.directory / source, cluster.directory / destination)
-        cluster.start_nodes(*names)
+        (cluster.start_restored_nodes if source == "backup" else cluster.start_nodes)(*names)
 
     cluster.start_nodes(*list_node_names("tokyo", "london"))
     cluster.wait_until_healthy()

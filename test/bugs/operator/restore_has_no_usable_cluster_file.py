@@ -30,7 +30,7 @@ def check_restore(cluster):
     cluster.stop_nodes(*cluster.nodes)
     copy_directory(cluster.directory / "backup", cluster.directory / "data")
     cluster.cluster_file.write_text(backup_cluster_file)
-    cluster.start_nodes(*names)
+    cluster.start_restored_nodes(*names)
     cluster.wait_until_healthy()
     cluster.run_admin_command(*addition)
     for name in list_node_names("seoul"):

@@ -28,7 +28,7 @@ def check_second_removal(cluster):
     copy_directory(cluster.directory / "backup", cluster.directory / "data")
     if IS_CONTROL:
         cluster.cluster_file.write_text(earlier_content)
-    cluster.start_nodes(*names)
+    cluster.start_restored_nodes(*names)
     cluster.wait_until_healthy()
     tokyo, london = cluster.start_mount("tokyo", "tokyo"), cluster.start_mount("london", "london")
     os.mkdir(london / "shot")

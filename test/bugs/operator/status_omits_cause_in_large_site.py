@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A restored node that starts late obeys a node that missed the restore, although their site serves. Three shards stay without a leader, and `status` names no cause.
 
-docs/backup.md: the absent node "is rebuilt from its site when it returns", or `status` says which node "has seen a state" that a disk lacks.
+docs/backup.md: "nothing that misses the restore can change or stop the restored cluster."
 --control starts the absent node 10 s after the late one.
 """
 import time
@@ -26,10 +26,10 @@ def check_status(cluster):
     for name in node_names:
         if name != ABSENT_NAME:
             copy_directory(backup_directory / name, cluster.get_data_directory(name))
-    cluster.start_nodes(*[name for name in node_names if name not in (LATE_NAME, ABSENT_NAME)])
+    cluster.start_restored_nodes(*[name for name in node_names if name not in (LATE_NAME, ABSENT_NAME)])
     wait_until(lambda: cluster.describe_site("tokyo") == "serves", "tokyo serves")
     time.sleep(8)
-    cluster.start_nodes(LATE_NAME)
+    cluster.start_restored_nodes(LATE_NAME, begins_generation=False)
     time.sleep(10 if IS_CONTROL else 0)
     cluster.start_nodes(ABSENT_NAME)
     time.sleep(30)

@@ -38,7 +38,7 @@ def check_restore(cluster: Cluster) -> None:
     for name in node_names:
         copy_directory(backup_directory / name, cluster.get_data_directory(name))
     cluster.cluster_file.write_text(backup_cluster_file)
-    cluster.start_nodes(*node_names)
+    cluster.start_restored_nodes(*node_names)
     wait_until(lambda: are_sites_serving(cluster), "both restored sites serve")
     contents = {}
     for site in ("london", "tokyo"):

@@ -42,9 +42,8 @@ type identity struct {
 	nextIncarnation uint64
 	nextRuns        []*pb.RaftRun
 	areRunsChanged  bool // the log has an older copy of nextRuns or siteHistory
-	// siteHistory is that of pb.RaftNodeRecord. isSiteHistoryCopied means that a suspect disk has recorded none since its start.
-	siteHistory         *pb.SiteHistory
-	isSiteHistoryCopied bool
+	// siteHistory is that of pb.RaftNodeRecord.
+	siteHistory *pb.SiteHistory
 
 	disk             DiskAssessment
 	verificationTime clock.Instant // from then on, the node does not wait for silent witnesses
@@ -107,6 +106,7 @@ func (node *Node) updateHasServed() {
 func (node *Node) runIdentityTimer() {
 	own := &node.identity
 	node.updateHasServed()
+	node.recordReplacements()
 	switch {
 	case own.phase == phaseRenewing:
 		return
@@ -136,7 +136,7 @@ func (node *Node) checkVerdicts() {
 	case node.isDiskConfirmed():
 		for _, remote := range node.peers {
 			if own.disk.IsSuspect {
-				remote.hasMissedRestore, remote.isRecordChanged = true, true
+				remote.isUnmetSinceCopy, remote.isRecordChanged = true, true
 			}
 		}
 		node.startReplicas()
@@ -150,16 +150,11 @@ func (node *Node) checkVerdicts() {
 // obeysObjection reports whether remote has objected, and may know better than this node.
 func (node *Node) obeysObjection(remote *peer) bool {
 	own := &node.identity
-	// The peer remembers a history that this disk has served in place of.
-	hasMissedRestore := node.hasServedWithout(remote) || own.hasServed && remote.record.Incarnation == emptyIncarnation
+	// This disk has never recorded the peer, so it has served without that one's vote.
+	isStranger := own.hasServed && remote.record.Incarnation == emptyIncarnation
 	// A witness file that lacks a state which this node has served from was reverted with the disk.
 	isCurrent := own.disk.IsCurrent && (!remote.lacksServedState || remote.record.Incarnation == emptyIncarnation)
-	return remote.objectingIncarnation != 0 && (remote.hasLedAfterRemoval || !isCurrent && !hasMissedRestore && !node.isJoiningWithout(remote))
-}
-
-// isRejectedByMember reports whether the objection of a node that is not removed stands.
-func (node *Node) isRejectedByMember() bool {
-	return node.identity.isRejected && slices.ContainsFunc(node.peers, func(remote *peer) bool { return !remote.isRemoved && node.obeysObjection(remote) })
+	return remote.objectingIncarnation != 0 && !isCurrent && !isStranger
 }
 
 func (node *Node) listMissingVerdicts() (missing []uint32) {
@@ -186,7 +181,7 @@ func (node *Node) mayFoundSite() bool {
 // groups. A node without replicas may still store extents, and has all peers as witnesses.
 func (node *Node) isDiskConfirmed() bool {
 	own := &node.identity
-	if own.incarnation == emptyIncarnation || own.isInconsistent || own.isRejected || node.isOnlyOtherHistoryServing() {
+	if own.incarnation == emptyIncarnation || own.isInconsistent || own.isRejected || node.isContested() {
 		return false
 	}
 	hasReplica, isWitness := false, map[uint32]bool{}
@@ -208,23 +203,26 @@ func (node *Node) isDiskConfirmed() bool {
 			hasWitness, hasSilentWitness = true, hasSilentWitness || remote.verdict == nil
 		}
 	}
-	// With a conflict, this node may have missed a restore. A peer that was rebuilt since confirms any disk.
+	// With a conflict, this node's disk may be the wrong one. A peer that was rebuilt since confirms any disk.
 	hasConflict := slices.ContainsFunc(node.peers, func(remote *peer) bool { return remote.hasConflict && !remote.hasEmptyDisk })
 	isConfirmed := slices.ContainsFunc(node.peers, func(remote *peer) bool { return remote.hasConfirmedFromDisk() && (!hasConflict || !remote.hasNewDisk) })
 	return !hasWitness || (!hasSilentWitness || node.now >= own.verificationTime) && isConfirmed
 }
 
-// isOnlyOtherHistoryServing reports whether some peers serve, and all of those conflict with this node. Nodes that have
-// missed a restore together would otherwise confirm each other, and elect leaders beside those.
-func (node *Node) isOnlyOtherHistoryServing() (isOnlyOther bool) {
+// isContested reports whether a conflicting peer serves or has served in another site history, while no other peer serves.
+// Nodes of one branch of a forked history would otherwise confirm each other, and elect leaders beside those of the other.
+// The rule is the same for both branches: only an administrator knows which one to keep.
+func (node *Node) isContested() (isContested bool) {
 	for _, remote := range node.peers {
-		if node.hasRecentVerdict(remote) && remote.verdict.IsServing {
-			if isOnlyOther = remote.hasConflict; !isOnlyOther {
-				break
-			}
+		if !node.hasRecentVerdict(remote) {
+			continue
 		}
+		if remote.verdict.IsServing && !remote.hasConflict {
+			return false
+		}
+		isContested = isContested || remote.hasConflict && (remote.verdict.IsServing || haveDiverged(node.identity.siteHistory, remote.siteHistory))
 	}
-	return isOnlyOther
+	return isContested
 }
 
 // maySuspectReplicaStart keeps an old disk from forming a majority with a voter that has fallen behind, while the
@@ -277,10 +275,7 @@ func (node *Node) mayRenew() bool {
 
 // isRenewalSource reports whether remote leads in the history that a new incarnation would join.
 func (node *Node) isRenewalSource(remote *peer) bool {
-	// Removed nodes can reject both followers of a leader at once, which then reports a majority without either.
-	own := &node.identity
-	isDiskKept := own.isRejected && own.incarnation != emptyIncarnation && !own.isInconsistent && !node.isRejectedByMember()
-	return node.isLeading(remote) && (remote.hasConflict || !node.isVerified() && !isDiskKept)
+	return node.isLeading(remote) && (remote.hasConflict || !node.isVerified())
 }
 
 // listOwnGroups returns the groups that are stored or placed on this node.
@@ -352,7 +347,7 @@ func (node *Node) renewIdentity() {
 	for _, remote := range node.peers {
 		seenIncarnation = max(seenIncarnation, remote.verdict.GetIncarnation())
 		remote.record, remote.servedRecord, remote.agreement = DiskPosition{}, DiskPosition{}, agreement{}
-		remote.isRecordChanged, remote.hasMissedRestore = true, false
+		remote.isRecordChanged, remote.isUnmetSinceCopy = true, false
 	}
 	counter := seenIncarnation>>incarnationCounterShift + 1
 	own.phase, own.nextIncarnation = phaseRenewing, counter<<incarnationCounterShift|uint64(node.random.Uint32())

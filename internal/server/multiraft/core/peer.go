@@ -21,7 +21,7 @@ type peer struct {
 	// record is the newest state of its disk that the peer has reported. Only a descendant replaces it.
 	record           DiskPosition
 	servedRecord     DiskPosition // is the newest record from a time when the peer was admitted
-	hasMissedRestore bool         // is that of pb.RaftPeerRecord
+	isUnmetSinceCopy bool         // is that of pb.RaftPeerRecord
 	isRecordChanged  bool         // the log has an older copy
 
 	agreement

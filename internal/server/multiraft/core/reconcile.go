@@ -15,9 +15,6 @@ func (current *leader) reconcileMembers() {
 	if local.group.state.AppliedIndex < current.membershipIndex || current.transferTarget != nil {
 		return
 	}
-	for _, remote := range current.followers {
-		current.node.recordReplacement(remote.member)
-	}
 	placement := current.node.placements[local.group.number]
 	next := current.planMembership(placement)
 	if next == nil {

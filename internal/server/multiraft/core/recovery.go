@@ -96,11 +96,11 @@ func (recovery *Recovery) restoreNode(node *Node) error {
 	own.disk = node.config.AssessDisk(DiskHistory{own.incarnation, own.generation, recovery.runs})
 	own.runs = appendRun(recovery.runs, own.runID, own.generation)
 	own.nextRuns, own.areRunsChanged = own.runs, true
-	own.siteHistory, own.isSiteHistoryCopied = recovery.siteHistory, own.disk.IsSuspect
+	own.siteHistory = recovery.siteHistory
 	node.trimmer.roundSegment = recovery.firstSegment
 	for _, record := range recovery.peers {
 		remote := node.getPeer(record.Node)
-		remote.record, remote.hasMissedRestore = DiskPosition{record.Incarnation, record.RunId, record.Generation}, record.HasMissedRestore
+		remote.record, remote.isUnmetSinceCopy = DiskPosition{record.Incarnation, record.RunId, record.Generation}, record.IsUnmetSinceCopy
 		remote.servedRecord = DiskPosition{record.Incarnation, record.ServedRunId, record.ServedGeneration}
 	}
 	if node.identity.isInconsistent {

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"slices"
-
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
@@ -18,7 +16,6 @@ func (node *Node) RecordSiteHistory(incarnation uint64, history *pb.SiteHistory)
 		if incarnation != own.incarnation || !node.isVerified() || len(history.GetRuns()) == 0 {
 			return
 		}
-		own.isSiteHistoryCopied = false
 		node.extendSiteHistory(history)
 	})
 }
@@ -51,19 +48,6 @@ func areDisjoint(first, second *pb.SiteHistory) bool {
 		(getLastRunTick(first) < second.Runs[0].FirstTick || getLastRunTick(second) < first.Runs[0].FirstTick)
 }
 
-// isJoiningWithout reports whether this disk is a copy, and a peer that has confirmed it serves in another site history than remote.
-func (node *Node) isJoiningWithout(remote *peer) bool {
-	return node.identity.disk.IsSuspect && slices.ContainsFunc(node.peers, func(other *peer) bool {
-		return other.hasConfirmed() && other.verdict.IsServing && haveDiverged(other.siteHistory, remote.siteHistory)
-	})
-}
-
-// containsLastRun reports whether other has a last run, and history lists it.
-func containsLastRun(history, other *pb.SiteHistory) bool {
-	return len(other.GetRuns()) > 0 &&
-		slices.ContainsFunc(history.GetRuns(), func(run *pb.SiteRun) bool { return run.Id == other.Runs[len(other.Runs)-1].Id })
-}
-
 // haveDiverged reports whether neither history continues the other. It ignores how far each node has followed its last run.
 func haveDiverged(first, second *pb.SiteHistory) bool {
 	return len(first.GetRuns()) > 0 && len(second.GetRuns()) > 0 &&
@@ -75,20 +59,14 @@ func getLastRunStart(history *pb.SiteHistory) *pb.SitePosition {
 	return &pb.SitePosition{Run: run.Id, Tick: run.FirstTick}
 }
 
-// ObeysRemoval reports whether this node is to exit because node number, which serves in history, has removed it. That node may have
-// missed a restore, so no copy obeys before it has served. A disk of another history obeys if it is not from such a restore, and no peer confirms it.
-func (node *Node) ObeysRemoval(number uint32, history *pb.SiteHistory) (isObeyed bool) {
-	isShared := node.SharesSiteHistory(history)
+// ObeysRemoval reports whether this node is to exit because a node that serves in history has removed it. Either may run
+// on a wrong disk, so no copy obeys before it has served, and a disk of another history only if no peer confirms it.
+func (node *Node) ObeysRemoval(history *pb.SiteHistory) (isObeyed bool) {
 	node.runStep(func() {
 		own := &node.identity
+		isShared := len(history.GetRuns()) > 0 && !haveDiverged(own.siteHistory, history)
 		isUnconfirmed := !node.isVerified() && node.now >= own.verificationTime
-		isObeyed = !own.disk.IsSuspect && (isShared || isUnconfirmed && !node.hasServedWithout(node.getPeer(number)))
+		isObeyed = !own.disk.IsSuspect && (isShared || isUnconfirmed)
 	})
 	return isObeyed
-}
-
-// SharesSiteHistory reports whether history has a run, and has not diverged from the one that this disk has served in.
-func (node *Node) SharesSiteHistory(history *pb.SiteHistory) (isShared bool) {
-	node.runStep(func() { isShared = len(history.GetRuns()) > 0 && !haveDiverged(node.identity.siteHistory, history) })
-	return isShared
 }

@@ -9,7 +9,7 @@ import (
 
 // Two nodes agree if each one's disk contains the last position that the other has recorded of it, and their site histories have
 // not diverged. Only then do they exchange Raft messages and record each other. Otherwise they conflict, which does not say whose disk is
-// wrong: a node with an old disk and one that has missed a restore look alike from the other's side.
+// wrong: either may be an old copy that has run on.
 
 // agreement is the result of the exchange of verdicts with a peer. It is not stored.
 type agreement struct {
@@ -31,13 +31,10 @@ type agreement struct {
 	objectingIncarnation uint64
 	// lacksServedState is that of the verdicts with this objection.
 	lacksServedState bool
-	// hasLedAfterRemoval means that the peer has led in another history, although the site map has removed it. Its objection is always obeyed.
-	hasLedAfterRemoval bool
 	// hasNewDisk means that this run is the first to record the peer's incarnation.
 	hasNewDisk bool
-	// siteHistory is the last one that the peer has sent. hasLastSiteRun means that it has the last run that this disk has served in.
-	siteHistory    *pb.SiteHistory
-	hasLastSiteRun bool
+	// siteHistory is the last one that the peer has sent.
+	siteHistory *pb.SiteHistory
 }
 
 func (remote *peer) isAgreed() bool {
@@ -58,33 +55,10 @@ func (node *Node) hasRecentVerdict(remote *peer) bool {
 	return remote.verdict != nil && node.now.Sub(clock.Instant(remote.verdict.RequestTime)) <= verdictLifetime
 }
 
-// isLeading reports whether this node may give up its disk and its site map for those of remote. The restore of a removed node
-// may be earlier or later than the history that has removed it, so its verdict alone only suspends this node.
+// isLeading reports whether remote serves now, without this node, which may therefore give up its disk and its site map
+// for those of remote. The peer's own belief is no proof: it may have been paused.
 func (node *Node) isLeading(remote *peer) bool {
-	return node.reportsLeadership(remote) && (!remote.isRemoved || node.identity.incarnation == emptyIncarnation || node.hasMemberJoined(remote))
-}
-
-// hasMemberJoined reports whether a node that is not removed has left the history of this disk for that of remote.
-func (node *Node) hasMemberJoined(remote *peer) bool {
-	return slices.ContainsFunc(node.peers, func(member *peer) bool {
-		return !member.isRemoved && node.hasRecentVerdict(member) && member.hasConflict && !node.hasServedWithout(member) &&
-			haveDiverged(node.identity.siteHistory, member.siteHistory) && !haveDiverged(member.siteHistory, remote.siteHistory)
-	})
-}
-
-// reportsLeadership reports whether remote serves now, without this node. Its own belief is no proof: it may have been paused during a restore.
-func (node *Node) reportsLeadership(remote *peer) bool {
-	// If each has missed a restore of the other, the objection of a third node shows which restore was abandoned.
-	isOverruled := remote.verdict.GetHasMissedRestore() && node.isRejectedByMember()
-	return node.hasRecentVerdict(remote) && remote.verdict.IsServing && len(remote.verdict.LedGroups) > 0 &&
-		(!remote.hasConflict || !node.hasServedWithout(remote) || isOverruled)
-}
-
-// hasServedWithout reports whether this disk is a copy that has served, and has not agreed with remote since. If the two
-// conflict, the history of remote was abandoned by that restore. A disk that was reverted may have forgotten an agreement, which
-// the site history of remote then shows.
-func (node *Node) hasServedWithout(remote *peer) bool {
-	return remote.hasMissedRestore && !node.identity.disk.IsSuspect && !remote.hasLastSiteRun
+	return node.hasRecentVerdict(remote) && remote.verdict.IsServing && len(remote.verdict.LedGroups) > 0
 }
 
 // AgreesWith reports whether this node and the run runID of node number belong to one history.
@@ -105,8 +79,9 @@ func (node *Node) checkIdentities(remote *peer, envelope *pb.RaftEnvelope) bool 
 	isOutdated := false
 	if envelope.NeedsVerdict || envelope.Verdict != nil {
 		remote.siteHistory = envelope.SiteHistory
-		remote.hasLastSiteRun = !own.isSiteHistoryCopied && containsLastRun(envelope.SiteHistory, own.siteHistory)
-		isOutdated = remote.isOutdated(envelope) || node.hasServedWithout(remote) && areDisjoint(own.siteHistory, envelope.SiteHistory)
+		// A copy that has not met the peer since has no record that could show a fork.
+		isUnverifiable := remote.isUnmetSinceCopy && !own.disk.IsSuspect && areDisjoint(own.siteHistory, envelope.SiteHistory)
+		isOutdated = remote.isOutdated(envelope) || isUnverifiable
 		if !isOutdated && !haveDiverged(own.siteHistory, envelope.SiteHistory) {
 			remote.acceptedRunID = envelope.RunId
 		}
@@ -155,7 +130,7 @@ func (node *Node) recordPeer(remote *peer, envelope *pb.RaftEnvelope) {
 	// A run is part of its disk's history only once it has written.
 	if envelope.Incarnation == remote.record.Incarnation && envelope.Generation > max(remote.record.Generation, envelope.StartGeneration) {
 		remote.record.RunID, remote.record.Generation = envelope.RunId, envelope.Generation
-		remote.isRecordChanged, remote.hasMissedRestore = true, false
+		remote.isRecordChanged, remote.isUnmetSinceCopy = true, false
 		if envelope.IsAdmitted {
 			remote.servedRecord = remote.record
 		}
@@ -168,17 +143,21 @@ func (node *Node) recordIncarnation(remote *peer, incarnation uint64) {
 	remote.isRecordChanged, node.writer.needsBatch = true, true
 }
 
-// recordReplacement ends the agreement with a disk that the committed member has replaced. Only another node may have met the replacement.
-func (node *Node) recordReplacement(member *pb.RaftMember) {
-	if remote := node.getPeer(getNode(member.ReplicaId)); remote.record.Incarnation != emptyIncarnation && remote.record.Incarnation < member.Incarnation {
-		node.recordIncarnation(remote, member.Incarnation)
-		remote.acceptedRunID = 0
+// recordReplacements ends the agreement with each disk that a committed member of a running replica has replaced. Only another
+// node may have met the replacement, and may lead all groups that have it. The groups that this node leads would then keep the old disk.
+func (node *Node) recordReplacements() {
+	for local := range node.iterateReplicas {
+		for _, member := range local.group.state.Membership.GetMembers() {
+			if getNode(member.ReplicaId) == node.config.Node {
+				continue
+			}
+			remote := node.getPeer(getNode(member.ReplicaId))
+			if remote.record.Incarnation != emptyIncarnation && remote.record.Incarnation < member.Incarnation {
+				node.recordIncarnation(remote, member.Incarnation)
+				remote.acceptedRunID = 0
+			}
+		}
 	}
-}
-
-// RequestVerdict starts an exchange of verdicts with node number, which need not be a listed peer.
-func (node *Node) RequestVerdict(number uint32) {
-	node.runStep(func() { node.requestVerdict(node.getPeer(number)) })
 }
 
 func (node *Node) requestVerdict(remote *peer) {
@@ -201,8 +180,7 @@ func (node *Node) sendVerdict(remote *peer, request *pb.RaftEnvelope, isOutdated
 	}
 	verdict := &pb.RaftVerdict{
 		RunId: request.RunId, RequestTime: request.RequestTime, IsOutdated: isOutdated, Incarnation: remote.record.Incarnation,
-		IsServing: node.isServing(), IsDiskSuspect: node.identity.disk.IsSuspect || remote.hasMissedRestore, IsDiskEmptied: node.identity.disk.IsEmptied,
-		HasMissedRestore: node.hasServedWithout(remote),
+		IsServing: node.isServing(), IsDiskSuspect: node.identity.disk.IsSuspect || remote.isUnmetSinceCopy, IsDiskEmptied: node.identity.disk.IsEmptied,
 	}
 	history := DiskHistory{request.Incarnation, request.Generation, request.Runs}
 	verdict.LacksServedState = isOutdated && remote.servedRecord.Generation != 0 && !history.ContainsPosition(remote.servedRecord)
@@ -248,9 +226,8 @@ func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAcce
 	if verdict.RunId != own.runID || own.phase == phaseRenewing || isOvertaken {
 		return
 	}
-	// A removed node may have missed a restore. Its verdict counts only if its own disk was restored without this node.
-	if remote.isRemoved && !verdict.HasMissedRestore {
-		return
+	if remote.isRemoved {
+		return // The site has given up its vote, and its disk may be of any age.
 	}
 	if own.incarnation == emptyIncarnation && envelope.SiteFingerprint != own.siteFingerprint {
 		if envelope.Incarnation == emptyIncarnation {
@@ -263,14 +240,11 @@ func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAcce
 	// An outdated peer may have forgotten positions, but those that it remembers are real. If this disk has
 	// recorded its replacement, or has served with a disk that the peer has left since, they are superseded.
 	isSuperseded := envelope.Incarnation < remote.record.Incarnation || own.hasServed && remote.agreedRunID != 0
-	isAbandoned := verdict.HasMissedRestore && !isAccepted
-	isRemovedLeader := remote.isRemoved && own.incarnation != emptyIncarnation && remote.hasConflictingRecord() && node.reportsLeadership(remote)
-	remote.hasLedAfterRemoval = remote.hasLedAfterRemoval || isRemovedLeader
-	if (verdict.IsOutdated || isAbandoned) && !isSuperseded || isRemovedLeader {
+	if verdict.IsOutdated && !isSuperseded {
 		if remote.objectingIncarnation == 0 && own.incarnation != emptyIncarnation {
 			node.config.Logger.Warn("a peer has seen a state that this node's disk lacks", "peer", remote.node, "generation", own.generation)
 		}
-		remote.lacksServedState = verdict.LacksServedState || isAbandoned || remote.lacksServedState && remote.objectingIncarnation != 0
+		remote.lacksServedState = verdict.LacksServedState || remote.lacksServedState && remote.objectingIncarnation != 0
 		remote.objectingIncarnation = max(envelope.Incarnation, founderIncarnation)
 	} else if envelope.Incarnation > remote.objectingIncarnation {
 		remote.objectingIncarnation = 0

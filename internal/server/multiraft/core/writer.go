@@ -109,7 +109,7 @@ func (node *Node) takeNodeRecord() *pb.RaftNodeRecord {
 			remote.isRecordChanged = false
 			record.Peers = append(record.Peers, &pb.RaftPeerRecord{
 				Node: remote.node, Incarnation: remote.record.Incarnation, RunId: remote.record.RunID, Generation: remote.record.Generation,
-				HasMissedRestore: remote.hasMissedRestore, ServedRunId: remote.servedRecord.RunID, ServedGeneration: remote.servedRecord.Generation,
+				IsUnmetSinceCopy: remote.isUnmetSinceCopy, ServedRunId: remote.servedRecord.RunID, ServedGeneration: remote.servedRecord.Generation,
 			})
 		}
 	}

@@ -15,6 +15,9 @@ const batchesPerSegment = 4
 
 // Disk is the durable state of a machine. The values in it are immutable.
 type Disk struct {
+	// Generation is the cluster generation. An empty disk takes that of the site at its first start.
+	Generation int
+
 	batches    []core.Batch
 	firstBatch uint64 // the position of batches[0] among all batches ever written
 	groups     map[uint32]groupContents
@@ -31,7 +34,7 @@ func NewDisk() *Disk { return &Disk{groups: make(map[uint32]groupContents)} }
 
 // Clone returns a copy, to which the machine can later be rolled back.
 func (disk *Disk) Clone() *Disk {
-	return &Disk{slices.Clone(disk.batches), disk.firstBatch, maps.Clone(disk.groups)}
+	return &Disk{disk.Generation, slices.Clone(disk.batches), disk.firstBatch, maps.Clone(disk.groups)}
 }
 
 // GetSegmentCount returns the number of full log segments.

@@ -61,6 +61,9 @@ func readChain(reader kv.Reader) (count, hash uint64) {
 func (application *chainApplication) Reload() {}
 
 func (application *chainApplication) Apply(store kv.Store, _ uint64, command []byte) any {
+	if application.isAbandoned() {
+		return nil
+	}
 	count, hash := readChain(store)
 	hash = xxh3.HashSeed(command, hash)
 	store.Set(chainKey, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, count+1), hash))
@@ -182,7 +185,11 @@ func (site *checkedSite) startNodes(nodes ...uint32) {
 }
 
 func (application *chainApplication) isAlive() bool {
-	return application.process.Machine.Process == application.process
+	return application.process.Machine.Process == application.process && !application.isAbandoned()
+}
+
+func (application *chainApplication) isAbandoned() bool {
+	return application.process.Machine.Disk.Generation != application.site.Generation
 }
 
 func (site *checkedSite) findLeaseHolder(number int) *chainApplication {

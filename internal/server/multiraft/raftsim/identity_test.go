@@ -94,11 +94,13 @@ func TestNodeThatMissedARestoreIsRebuilt(t *testing.T) {
 				site.swapDisk(1, backup[1], suspectDisk)
 				site.swapDisk(2, backup[2], suspectDisk)
 				expectBackup()
+				site.beginGeneration(1, 2)
 				site.startNodes(1, 2)
 				site.loop.RunFor(15 * time.Second) // The generations pass those that node 3 remembers.
 				site.GetMachine(1).Assessment, site.GetMachine(2).Assessment = core.DiskAssessment{}, core.DiskAssessment{}
 				restartOthers(site)
-				site.startNodes(1, 2, 3)
+				site.startNodes(1, 2)
+				site.rebuildMissedNodes(3)
 				site.waitForConvergence()
 				site.requireFounderIncarnation(1, 2)
 			})
@@ -119,9 +121,11 @@ func TestNodeThatWasPausedDuringARestoreDisturbsNobody(t *testing.T) {
 		site.swapDisk(2, backup[2], suspectDisk)
 		site.loop.RunFor(time.Second)
 		expectBackup()
+		site.beginGeneration(1, 2)
 		site.startNodes(1, 2)
 		site.loop.RunFor(5 * time.Second)
 		site.GetMachine(3).Process.Resume()
+		site.rebuildMissedNodes(3)
 		site.waitUntil("node 3 is rebuilt", 30*time.Second, func() bool {
 			for _, node := range []uint32{1, 2} {
 				if status := site.GetMachine(node).Process.Raft.GetIdentityStatus(); status.NeedsRenewal {
@@ -156,9 +160,10 @@ func TestNodeWithLaterReplicasThatMissedARestoreIsRebuilt(t *testing.T) {
 			site.loop.RunFor(3 * time.Second)
 			site.waitForConvergence()
 		}, 1, 2)
+		site.beginGeneration(1, 2)
 		site.startNodes(1, 2)
 		site.loop.RunFor(5 * time.Second)
-		site.startNodes(3)
+		site.rebuildMissedNodes(3)
 		site.waitForConvergence()
 	})
 }
@@ -260,55 +265,6 @@ func TestSiteThatHasJustServedIgnoresAnUnknownNodeThatMissedItsRestore(t *testin
 		if site.loop.RunFor(5 * time.Second); !areAllServing() {
 			t.Fatal("a restored node has stopped serving")
 		}
-	})
-}
-
-func TestNodesThatMissedARestoreDoNotConfirmEachOtherBesideAServingSite(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
-		site := startCheckedSite(t, seed, 4, 1)
-		site.restoreSite(func() {
-			site.crashNodes(4)
-			site.startNodes(4) // It records its peers, and they record it.
-			site.loop.RunFor(3 * time.Second)
-		}, 1, 2)
-		site.startNodes(1, 2)
-		site.loop.RunFor(5 * time.Second)
-		site.startNodes(4, 3)
-		for range 5000 {
-			site.loop.RunFor(time.Millisecond)
-			for _, machine := range site.Machines[2:] {
-				if status := machine.Process.Raft.GetStatus(); status.IsVerified && status.Incarnation == 1 {
-					t.Fatalf("the abandoned disk of node %d is confirmed", machine.Node)
-				}
-			}
-		}
-		if !site.GetMachine(3).Process.Raft.GetStatus().IsVerified {
-			t.Fatal("node 3 has not been rebuilt")
-		}
-	})
-}
-
-func TestNodesThatMissedARestoreYieldToItsLeaderlessSite(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
-		site := startCheckedSite(t, seed, 4, 1)
-		site.restoreSite(func() {
-			site.crashNodes(4)
-			site.startNodes(4) // It records its peers, and they record it.
-			site.loop.RunFor(3 * time.Second)
-		}, 1, 2)
-		site.startNodes(1, 2)
-		site.loop.RunFor(5 * time.Second)
-		site.swapDisk(1, site.GetMachine(1).Disk, core.DiskAssessment{}) // It crashes, and is no longer suspect.
-		site.loop.RunFor(3 * time.Second)
-		site.startNodes(4, 3)
-		for range 5000 {
-			if site.loop.RunFor(time.Millisecond); site.GetMachine(3).Process.Raft.GetStatus().IsVerified {
-				t.Fatal("the abandoned disk of node 3 is confirmed")
-			}
-		}
-		site.startNodes(1)
-		site.waitForConvergence()
-		site.requireFounderIncarnation(1, 2)
 	})
 }
 

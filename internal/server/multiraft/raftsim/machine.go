@@ -58,6 +58,9 @@ func (machine *Machine) Start() error {
 		return nil
 	}
 	site, process := machine.site, &Process{Machine: machine}
+	if len(machine.Disk.batches) == 0 {
+		machine.Disk.Generation = site.Generation
+	}
 	process.store = newStore(process)
 	config := core.Config{
 		Node: machine.Node, Peers: site.config.Nodes, InitialGroups: site.config.InitialGroups, Logger: site.config.Logger.With("node", machine.Node),

@@ -30,6 +30,9 @@ type Config struct {
 type Site struct {
 	Machines []*Machine // in the order of Config.Nodes
 
+	// Generation is that of the latest restore. Only nodes whose disks have the same one exchange messages.
+	Generation int
+
 	NetworkLatency          Latency
 	LossRate, DuplicateRate float64
 
@@ -76,7 +79,7 @@ func (site *Site) HealLinks() { clear(site.downLinks) }
 
 // Transmit runs receive on the process of node to, subject to the faults of the network.
 func (site *Site) Transmit(from, to uint32, receive func(*Process)) {
-	copyCount := 1
+	copyCount, generation := 1, site.GetMachine(from).Disk.Generation
 	if site.loop.Random.Float64() < site.DuplicateRate {
 		copyCount++
 	}
@@ -85,7 +88,7 @@ func (site *Site) Transmit(from, to uint32, receive func(*Process)) {
 			continue
 		}
 		site.loop.Schedule(site.loop.DrawDelay(site.NetworkLatency)+site.loop.DrawDelay(site.GetMachine(from).SendLatency), func() {
-			if process := site.GetMachine(to).Process; process != nil {
+			if process := site.GetMachine(to).Process; process != nil && process.Machine.Disk.Generation == generation {
 				process.runEvent(func() { receive(process) })
 			}
 		})

@@ -49,7 +49,8 @@ func TestNodeThatMissedARestoreFormsNoMajorityWithAPeerThatWasDown(t *testing.T)
 				if site.loop.RunFor(8 * time.Second); site.getStatus(3).IsVerified {
 					t.Fatal("the abandoned disk of node 3 is confirmed")
 				}
-				site.startNodes(2)
+				site.swapDisk(3, NewDisk(), core.DiskAssessment{IsEmptied: true})
+				site.startNodes(2, 3)
 				site.waitForConvergence()
 				site.requireFounderIncarnation(1, 2)
 			})
@@ -64,13 +65,15 @@ func TestNodeIsRebuiltByALeaderThatMissedItsEarlierRestore(t *testing.T) {
 		backup, expectBackup := site.backUpSite()
 		site.serveInRuns([]uint64{1, 2}, 1, 2, 3)
 		site.restoreSite(func() {}, 2, 3)
+		site.beginGeneration(2, 3)
 		site.serveInRuns([]uint64{1, 2, 3}, 2, 3)
 		site.crashNodes(3)
 		site.swapDisk(1, backup[1], suspectDisk)
 		site.swapDisk(2, backup[2], suspectDisk)
 		expectBackup()
+		site.beginGeneration(1, 2)
 		site.serveInRuns([]uint64{1, 4}, 1, 2)
-		site.startNodes(3)
+		site.rebuildMissedNodes(3)
 		site.waitForConvergence()
 		site.requireFounderIncarnation(1, 2)
 	})
@@ -102,8 +105,10 @@ func TestLateCopyIgnoresANodeThatMissedTheRestore(t *testing.T) {
 		site.waitForConvergence()
 		site.serveInRuns([]uint64{1}, 1, 2, 3, 4, 5)
 		site.restoreSite(func() { site.serveInRuns([]uint64{1, 2}, 1, 2, 3, 4, 5) }, 1, 2, 4, 5)
+		site.beginGeneration(1, 2, 4, 5)
 		site.serveInRuns([]uint64{1, 3}, 1, 2, 5)
-		site.startNodes(3, 4)
+		site.startNodes(4)
+		site.rebuildMissedNodes(3)
 		site.waitForConvergence()
 		site.requireFounderIncarnation(1, 2, 4, 5)
 	})
@@ -122,7 +127,7 @@ func TestIdleNodeBringsNoAbandonedLogIntoARestoredSite(t *testing.T) {
 		site.crashNodes(2, 3)
 		site.startNodes(3)
 		restored := &pb.SiteHistory{Tick: 2, Runs: []*pb.SiteRun{{Id: 1, FirstTick: 1}, {Id: 3, FirstTick: 2}}}
-		if site.GetMachine(3).Process.Raft.SharesSiteHistory(restored) {
+		if site.GetMachine(3).Process.Raft.ObeysRemoval(restored) {
 			t.Fatal("node 3 has the entries of run 2, and accepts a history without that run")
 		}
 	})
@@ -147,7 +152,8 @@ func TestRestoredNodeRefusesADiskWhoseRunsAllFollowItsOwn(t *testing.T) {
 		if site.loop.RunFor(8 * time.Second); site.getStatus(3).IsVerified {
 			t.Fatal("the abandoned disk of node 3 is confirmed")
 		}
-		site.startNodes(2)
+		site.swapDisk(3, NewDisk(), core.DiskAssessment{IsEmptied: true})
+		site.startNodes(2, 3)
 		site.waitForConvergence()
 		site.requireFounderIncarnation(1, 2)
 	})
@@ -159,11 +165,12 @@ func TestRebuiltNodeRefusesItsAbandonedHistoryBeforeItServes(t *testing.T) {
 		site.serveInRuns([]uint64{1}, 1, 2, 3)
 		site.restoreSite(func() { site.serveInRuns([]uint64{1, 2}, 1, 2, 3) }, 1, 2)
 		site.serveInRuns([]uint64{1, 3}, 1, 2)
+		site.swapDisk(3, NewDisk(), core.DiskAssessment{IsEmptied: true})
 		site.startNodes(3)
 		previousIncarnation := site.getStatus(3).Incarnation
 		site.waitUntil("the renewal of node 3", 30*time.Second, func() bool { return site.getStatus(3).Incarnation != previousIncarnation })
 		abandoned := &pb.SiteHistory{Tick: 2, Runs: []*pb.SiteRun{{Id: 1, FirstTick: 1}, {Id: 2, FirstTick: 2}}}
-		if site.GetMachine(3).Process.Raft.SharesSiteHistory(abandoned) {
+		if site.GetMachine(3).Process.Raft.ObeysRemoval(abandoned) {
 			t.Fatal("the new incarnation of node 3 accepts the history with abandoned run 2")
 		}
 		site.waitForConvergence()
@@ -180,7 +187,7 @@ func (site *checkedSite) cutNodes(firstSide []uint32, secondSide ...uint32) {
 }
 
 // Nodes 1 and 2 run group 0 on copies. Nodes 3 to 5 have removed them, and run groups 1 and 2 in another site history.
-func TestRemovedNodesOnRestoredDisksSuspendNodesAndRebuildNone(t *testing.T) {
+func TestRemovedNodesOnCopiesNeitherSuspendNorRebuildNodes(t *testing.T) {
 	for name, restartedNodes := range map[string][]uint32{"running": nil, "restarted": {3, 4, 5}} {
 		t.Run(name, func(t *testing.T) {
 			runSeeds(t, func(t *testing.T, seed uint64) {
@@ -203,12 +210,12 @@ func TestRemovedNodesOnRestoredDisksSuspendNodesAndRebuildNone(t *testing.T) {
 				site.loop.RunFor(10 * time.Second)
 				site.recordRuns([]uint64{1, 3}, 1, 2)
 				site.HealLinks()
-				site.cutNodes([]uint32{1, 2}, 3) // Node 3 still leads when its followers are suspended.
+				site.cutNodes([]uint32{1, 2}, 3)
 				site.loop.RunFor(10 * time.Second)
 				site.requireFounderIncarnation(1, 2, 3, 4, 5)
 				for node := uint32(4); node <= 5; node++ {
-					if site.getStatus(node).IsVerified {
-						t.Errorf("node %d serves beside the restored nodes", node)
+					if !site.getStatus(node).IsVerified {
+						t.Errorf("the removed nodes have suspended node %d", node)
 					}
 				}
 				site.crashNodes(1, 2, 3, 4, 5)
@@ -227,49 +234,43 @@ func TestCopyObeysNoRemovalBeforeItHasServed(t *testing.T) {
 		for assessment, expected := range map[core.DiskAssessment]bool{suspectDisk: false, currentDisk: true} {
 			site.swapDisk(1, site.GetMachine(1).Disk, assessment)
 			site.startNodes(1)
-			if actual := site.GetMachine(1).Process.Raft.ObeysRemoval(3, abandoned); actual != expected {
+			if actual := site.GetMachine(1).Process.Raft.ObeysRemoval(abandoned); actual != expected {
 				t.Errorf("ObeysRemoval is %t with assessment %+v, expected %t", actual, assessment, expected)
 			}
 		}
 	})
 }
 
-func TestRestoredNodeObeysNoRemovalOfANodeThatMissedTheRestore(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
-		site := startCheckedSite(t, seed, 3, 1)
-		site.serveInRuns([]uint64{1}, 1, 2, 3)
-		site.restoreSite(func() { site.serveInRuns([]uint64{1, 2}, 1, 2, 3) }, 1, 2)
-		site.serveInRuns([]uint64{1, 3}, 1, 2)
-		site.crashNodes(1, 2)
-		site.startNodes(1)
-		site.loop.RunFor(30 * time.Second) // No peer confirms it.
-		abandoned := &pb.SiteHistory{Tick: 2, Runs: []*pb.SiteRun{{Id: 1, FirstTick: 1}, {Id: 2, FirstTick: 2}}}
-		if site.GetMachine(1).Process.Raft.ObeysRemoval(3, abandoned) {
-			t.Fatal("node 1 obeys a removal in the history with abandoned run 2")
-		}
-	})
-}
-
-func TestDiskIsRebuiltByALeaderThatNeverMetItsReplacement(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
-		site := startCheckedSite(t, seed, 3, 1)
-		site.waitForConvergence()
-		site.cutNodes([]uint32{2}, 3)
-		original := site.swapDisk(3, NewDisk(), core.DiskAssessment{})
-		site.GetMachine(3).IsSuspended = true // The replacement never serves, so the witness file keeps the original.
-		site.startNodes(3)
-		site.waitUntil("the renewal of node 3", 30*time.Second, func() bool { return site.getStatus(3).IsVerified })
-		site.loop.RunFor(3 * time.Second)
-		site.swapDisk(3, original, currentDisk)
-		site.GetMachine(3).IsSuspended = false
-		site.moveGroup(0, 2, 1, 3)
-		site.waitUntil("node 2 leads", time.Minute, func() bool {
-			holder := site.findLeaseHolder(0)
-			return holder != nil && holder.process.Machine.Node == 2
+// Node 2 has not met the replacement of node 3, and learns of it from the membership.
+func TestDiskIsRebuiltAfterItsReplacementHasMetOnlyOnePeer(t *testing.T) {
+	for name, placement := range map[string][]uint32{"node 2 leads": {2, 1, 3}, "node 2 follows": {1, 2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, seed uint64) {
+				site := startCheckedSite(t, seed, 3, 2) // Node 2 leads group 1, which keeps the original.
+				site.waitForConvergence()
+				original := site.swapDisk(3, NewDisk(), core.DiskAssessment{})
+				site.GetMachine(3).IsSuspended = true // The replacement never serves, so the witness file keeps the original.
+				site.startNodes(3)
+				site.loop.AfterEvent = func() {
+					if site.checkLeases(); !site.GetMachine(3).Process.Raft.GetIdentityStatus().NeedsRenewal {
+						site.cutNodes([]uint32{2}, 3) // The new incarnation is not yet durable.
+						site.loop.AfterEvent = site.checkLeases
+					}
+				}
+				site.waitUntil("the renewal of node 3", 30*time.Second, func() bool { return site.getStatus(3).IsVerified })
+				site.loop.RunFor(3 * time.Second)
+				site.swapDisk(3, original, currentDisk)
+				site.GetMachine(3).IsSuspended = false
+				site.moveGroup(0, placement...)
+				site.waitUntil(name, time.Minute, func() bool {
+					holder := site.findLeaseHolder(0)
+					return holder != nil && holder.process.Machine.Node == placement[0]
+				})
+				site.HealLinks()
+				site.startNodes(3)
+				site.waitForConvergence()
+				site.requireFounderIncarnation(1, 2)
+			})
 		})
-		site.HealLinks()
-		site.startNodes(3)
-		site.waitForConvergence()
-		site.requireFounderIncarnation(1, 2)
-	})
+	}
 }
