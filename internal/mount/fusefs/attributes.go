@@ -114,8 +114,12 @@ func (fs *fileSystem) setAttributes(request request) error {
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
 	}
+	finishResize := func(error) {}
+	if change.Size != nil {
+		finishResize = fs.cache.PrepareResize(request.id, *change.Size)
+	}
 	attributes, err := fs.applyChange(request, change)
-	if err != nil {
+	if finishResize(err); err != nil {
 		return err
 	}
 	// Older kernels apply this reply even if it raced with an invalidation.

@@ -49,6 +49,7 @@ func (fs *fileSystem) readFile(request request) error {
 		prefetch := func() { _, _, _ = handle.Read(uninterruptible, make([]byte, fusedev.MaxTransferSize), offset) }
 		length, err = fs.cache.FillPages(uninterruptible, request.id, request.Pid, fs.mappings.WrapRead(request.id, handle.Read), prefetch, buffer, input.Offset)
 		request.TruncateOutput(length)
+		fs.cache.PublishSize(request.id, 0)
 	}
 	if err != nil {
 		fs.refusalLogs.Do(func() {
@@ -56,6 +57,30 @@ func (fs *fileSystem) readFile(request request) error {
 		})
 	}
 	return err
+}
+
+// directReply is the volume.VectorWriter of a direct READ.
+type directReply struct {
+	cache *kernelcache.Cache
+	request
+}
+
+// publishSize must follow the read, and precede the reply. Only a READ with O_DIRECT can be asynchronous.
+func (reply directReply) publishSize() {
+	if fragment.IsSealed(reply.id) {
+		return
+	}
+	input, _ := fusedev.ParseInput[fuse.ReadIn](reply.Request)
+	waitingThread := reply.Pid
+	if input.Flags&syscall.O_DIRECT != 0 {
+		waitingThread = 0
+	}
+	reply.cache.PublishSize(reply.id, waitingThread)
+}
+
+func (reply directReply) WriteVector(parts [][]byte) {
+	reply.publishSize()
+	reply.Request.WriteVector(parts)
 }
 
 func (fs *fileSystem) writeFile(request request, continuation *volume.Continuation) error {
@@ -151,6 +176,7 @@ func (fs *fileSystem) seekFile(request request) (err error) {
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
 	}
+	defer fs.cache.PublishSize(request.id, request.Pid)
 	output := fusedev.NewOutput[fuse.LseekOut](request.Request)
 	if fs.cache.MayHaveStores(request.id) { // They can be in any hole.
 		attributes, err := fs.backend.GetAttributes(uninterruptible, request.id)

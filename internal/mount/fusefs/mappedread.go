@@ -117,7 +117,7 @@ func (fs *fileSystem) readDirectly(request request, input *fuse.ReadIn, file *op
 	}
 	ctx, table := file.lockOptions.applyToAccess(ctx), &fs.readingThreads
 	if !fs.mappings.MayHaveMappings() && table.copyCount.Load() == 0 && !request.HasForeignMappings() {
-		return file.handle.ReadVector(ctx, buffer, offset, request.Request)
+		return file.handle.ReadVector(ctx, buffer, offset, directReply{fs.cache, request})
 	}
 	thread := table.getThread(getReaderKey(request, input, input.Offset))
 	earlierRequest, destination := max(thread.addRequest(request.Unique), file.openRequest), fs.findDestination(request, input)
@@ -129,7 +129,7 @@ func (fs *fileSystem) readDirectly(request request, input *fuse.ReadIn, file *op
 		case thread.latestRequest != request.Unique:
 			destination = nil
 		case procfs.Thread(request.Pid).IsPrivateMemory(destination):
-			return file.handle.ReadVector(ctx, buffer, offset, request.Request)
+			return file.handle.ReadVector(ctx, buffer, offset, directReply{fs.cache, request})
 		default:
 			table.copyCount.Add(1)
 			defer table.copyCount.Add(-1)
@@ -137,6 +137,7 @@ func (fs *fileSystem) readDirectly(request request, input *fuse.ReadIn, file *op
 		}
 	}
 	length, _, err := file.handle.Read(ctx, buffer, offset)
+	directReply{fs.cache, request}.publishSize()
 	switch {
 	case err != nil || length == 0:
 		request.TruncateOutput(0)

@@ -300,6 +300,9 @@ func (file *memoryFile) Write(ctx context.Context, data []byte, offset uint64) e
 	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
 	file.backend.mutex.Lock()
 	defer file.backend.mutex.Unlock()
+	if end := int(offset) + len(data); end > len(file.data) {
+		volume.ReportExtension(ctx, uint64(end))
+	}
 	file.writeLocked(data, int(offset), max(len(file.data), int(offset)+len(data)))
 	return nil
 }
@@ -314,6 +317,7 @@ func (file *memoryFile) Append(ctx context.Context, data []byte) (uint64, error)
 	file.backend.mutex.Lock()
 	defer file.backend.mutex.Unlock()
 	offset := len(file.data)
+	volume.ReportExtension(ctx, uint64(offset+len(data)))
 	file.writeLocked(data, offset, offset+len(data))
 	return uint64(offset), nil
 }

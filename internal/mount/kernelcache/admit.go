@@ -8,6 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 // SizeUse says how the caller of a request uses the file size in the reply.
@@ -114,6 +115,9 @@ func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayB
 func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attributes, use SizeUse, requester Requester, receivedAt instant) error {
 	cache, file := grant.cache, attributes.ID
 	delay := cache.GetChangeDelay(attributes)
+	if use != SizeToKernel && !fragment.IsDirectory(file) {
+		cache.PublishSize(file, requester.Thread)
+	}
 	var hasUsers, hasStorers, isCovered, mayIgnore, mayLower, isContended, isUncertain, areLookupsLeased, mayBeRaised bool
 	var pages *pageState
 	if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
@@ -195,7 +199,7 @@ func (grant *Grant) addSizeReader(ctx context.Context, attributes *volume.Attrib
 		return err
 	}
 	grant.cache.updateNode(attributes.ID, func(node *node) {
-		if node.pages.recallCount <= grant.invalidationCount && node.pages.watchdogSlot.PostponeRaise() {
+		if max(node.pages.recallCount, node.pages.size.raisedAheadAt) <= grant.invalidationCount && node.pages.watchdogSlot.PostponeRaise() {
 			node.pages.size.pendingReplyCount++
 			grant.sizeReader = &sizeReader{attributes.ID, thread}
 		}

@@ -71,6 +71,7 @@ func (cache *Cache) PrepareMutation(fragments []uint64, names []volume.Name) {
 		for _, nodeID := range cache.listNodeIDs(id) {
 			cache.invalidateAttributes(nodeID)
 		}
+		cache.PublishSize(id, 0)
 	}
 	for _, nodeID := range cache.markMutated(names) {
 		cache.blockDirectory(nodeID)

@@ -105,6 +105,7 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 	if kind.IsAppending {
 		defer cache.addAppender(file, !kind.IsCreated && getLeaseExpiry(attributes) != 0)
 	}
+	defer grant.publishSizeAtOpen(file, attributes.Size, kind.Opener)
 	var isFinished, isCovered, mustRevoke, mustLower, differsFromImposed bool
 	pages := cache.updatePages(file, func(node *node) {
 		node.openCount++

@@ -54,6 +54,11 @@ type sizeState struct {
 	// is the highest end of its writes and extensions since the marker was set.
 	ownChangeCount, ownEnd uint64
 	readable               readableSizes
+	extension              ownExtension
+	// isResizeSent states that a truncation may take effect at the owner at any time. raisedAheadAt is the
+	// Cache.invalidationCount at which the kernel last got a size before the file did (ownsize.go).
+	isResizeSent  bool
+	raisedAheadAt uint64
 	// isProbed states that RecordCapabilityProbe has been called.
 	isProbed bool
 	// isResized states that the truncation in progress, to truncatedSize, has taken effect.
@@ -309,9 +314,7 @@ func (cache *Cache) raiseSize(attributes *volume.Attributes, use SizeUse, isSupe
 	var loweringCount uint64
 	cache.updateNode(file, func(node *node) {
 		if mustRaise = node.mustRaiseSize(attributes, use) && !isSuperseded(&node.pages.size); mustRaise {
-			node.pages.size.setAnnounced(max(node.pages.size.announced, size))
-			node.pages.size.addReadableSize(size)
-			node.pages.size.pendingRaises = append(node.pages.size.pendingRaises, size)
+			node.pages.size.beginRaise(size)
 			loweringCount = node.pages.size.loweringCount
 		}
 	})
@@ -319,11 +322,7 @@ func (cache *Cache) raiseSize(attributes *volume.Attributes, use SizeUse, isSupe
 		return
 	}
 	cache.sendLargerSize(file, size, loweringCount)
-	cache.updateNode(file, func(node *node) {
-		if index := slices.Index(node.pages.size.pendingRaises, size); index >= 0 { // A FORGET may have replaced the node.
-			node.pages.size.pendingRaises = slices.Delete(node.pages.size.pendingRaises, index, index+1)
-		}
-	})
+	cache.updateNode(file, func(node *node) { node.pages.size.finishRaise(size) })
 }
 
 // sendLargerSize raises the kernel's size to one that was announced at loweringCount.
@@ -379,6 +378,7 @@ func (cache *Cache) recordMarker(file uint64, node *node) (marker uint64) {
 	}
 	size.setAnnounced(marker)
 	size.marker, size.isMarked, size.markedAt, size.ownEnd = marker, true, getNow(), 0
+	size.extension = ownExtension{}
 	node.sent.content.size, node.sent.recalledExpiry = math.MaxUint64, node.sent.expiry
 	if size.markedAt < size.imposedUntil {
 		cache.scheduleMark(file, size, settleDuration)

@@ -16,7 +16,7 @@ import (
 const maxFillGap = 10 * time.Millisecond
 
 func (pages *pageState) hasWaitingReaders() bool {
-	if pages.lacksWriteLease() { // They are queued behind the writer that would wait for them.
+	if pages.lacksWriteLease() || pages.size.isResizeSent { // They are queued behind the writer that would wait for them.
 		return false
 	}
 	if pages.hasWaitingFills() || slices.ContainsFunc(pages.sizeRequests, func(request *sizeRequest) bool { return request.hasWriteLease }) {

@@ -120,7 +120,7 @@ func (cache *Cache) CheckCapabilityProbe(file, size uint64) (isProbed, isKernelS
 // areFillsHeld reports whether a READ must wait for a truncation. It must not if a lookup or a recall waits for the READ.
 func (pages *pageState) areFillsHeld() bool {
 	isHeld := pages.isTruncationExpected() && len(pages.size.lookups) == 0 && !pages.isRecallBlocked() || pages.isWriteBackSuspended && pages.storerCount > 0
-	return isHeld && !pages.size.isDraining
+	return (isHeld || pages.size.isResizeSent) && !pages.size.isDraining
 }
 
 // hasHeldFillAt reports whether a READ that includes offset is waiting for a truncation.
@@ -145,7 +145,10 @@ func (pages *pageState) isTruncationExpected() bool {
 
 // BeginSync precedes an FSYNC of file, for which the kernel holds the inode's lock. finish must follow.
 func (cache *Cache) BeginSync(file uint64) (finish func()) {
-	cache.updateNode(file, func(node *node) { node.pages.beginLockedRequest() })
+	cache.updateNode(file, func(node *node) {
+		node.pages.beginLockedRequest()
+		node.pages.size.extension = ownExtension{}
+	})
 	return func() { cache.updateNode(file, func(node *node) { node.pages.finishLockedRequest() }) }
 }
 
@@ -186,6 +189,7 @@ func (cache *Cache) BeginTruncation(file, size uint64) {
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		pages.size.truncationCount++
+		pages.size.extension = ownExtension{} // The inode's lock has ordered this call after that one.
 		pages.size.truncatedSize, pages.size.isResizePending = size, false
 		if pages.size.lowerBound = min(pages.size.lowerBound, size); size != math.MaxUint64 && pages.storerCount > 0 {
 			pages.fillsHeldUntil = math.MaxInt64

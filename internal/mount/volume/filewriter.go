@@ -218,7 +218,11 @@ func (writer *fileWriter) peekLeasedInode() *pb.Inode {
 func (writer *fileWriter) applyChange(ctx context.Context, handle *Handle, base *pb.Inode, change func(base *pb.Inode) error) error {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
+	oldSize := writer.buffer.GetSize(base)
 	err := writer.applyWritePart(ctx, base, change)
+	if size := writer.buffer.GetSize(base); size > oldSize {
+		ReportExtension(ctx, size)
+	}
 	if err == nil && writer.buffer.IsDirty() {
 		writer.unsavedHandles[handle] = struct{}{}
 		writer.changeCount++

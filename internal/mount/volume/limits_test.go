@@ -83,6 +83,7 @@ type emptyWriteHook struct{}
 
 func (emptyWriteHook) PrepareWrite()        {}
 func (emptyWriteHook) ObserveWriteThrough() {}
+func (emptyWriteHook) ObserveSize(uint64)   {}
 
 func TestSynchronousWriteWithHookLeavesTheCommitToItsCaller(t *testing.T) {
 	_, own := startOneSite(t)

@@ -7,6 +7,8 @@ type WriteHook interface {
 	// PrepareWrite runs under the write lease, before any read can see the write, and perhaps repeatedly.
 	// It may read the file, but must not wait for a mutation without a timeout.
 	PrepareWrite()
+	// ObserveSize runs if the write extends the buffered file to size, before any read or commit can see that. It must not block.
+	ObserveSize(size uint64)
 	// ObserveWriteThrough runs after the owner has executed the write. It has recalled this mount's lease before that.
 	ObserveWriteThrough()
 }
@@ -23,6 +25,13 @@ func WithWriteHook(ctx context.Context, hook WriteHook) context.Context {
 func getWriteHook(ctx context.Context) WriteHook {
 	hook, _ := ctx.Value(writeHookKey{}).(WriteHook)
 	return hook
+}
+
+// ReportExtension calls ObserveSize of the WriteHook of ctx, if it has one.
+func ReportExtension(ctx context.Context, size uint64) {
+	if hook := getWriteHook(ctx); hook != nil {
+		hook.ObserveSize(size)
+	}
 }
 
 // RunWriteHook calls PrepareWrite of the WriteHook of ctx, if it has one.
