@@ -133,6 +133,9 @@ func (fs *fileSystem) writeFile(request request, continuation *volume.Continuati
 			write.RecordCommit()
 		}
 	}
+	if err == nil && !volume.MayContinueWrite(ctx) {
+		write.RestoreSize(ctx)
+	}
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -36,8 +37,16 @@ func (fs *fileSystem) setLock(request request) error {
 	if err != nil {
 		return err
 	}
-	err = handle.SetLock(uninterruptible, lock, false)
-	fs.recordLockResult(request.getLockSource(handle), lock, err)
+	return fs.changeLock(uninterruptible, request.getLockSource(handle), lock, false)
+}
+
+// changeLock grants a lock only once the kernel has the file's true size, from which it takes the position of an append under that lock.
+func (fs *fileSystem) changeLock(ctx context.Context, source lockSource, lock *pb.Lock, wait bool) error {
+	err := source.handle.SetLock(ctx, lock, wait)
+	fs.recordLockResult(source, lock, err)
+	if err == nil && lock.Type != pb.LockType_LOCK_TYPE_UNLOCK && !fragment.IsSealed(source.file) {
+		fs.cache.RefreshSizeForLock(uninterruptible, source.file)
+	}
 	return err
 }
 
@@ -47,11 +56,7 @@ func (fs *fileSystem) waitForLock(request request) error {
 		return err
 	}
 	source := request.getLockSource(handle)
-	request.Detach(func(ctx context.Context) syscall.Errno {
-		err := handle.SetLock(ctx, lock, true)
-		fs.recordLockResult(source, lock, err)
-		return volume.GetErrno(err)
-	})
+	request.Detach(func(ctx context.Context) syscall.Errno { return volume.GetErrno(fs.changeLock(ctx, source, lock, true)) })
 	return nil
 }
 

@@ -364,9 +364,11 @@ func (*memoryFile) CheckLockOwner(uint64) error { return nil }
 
 func (*memoryFile) RecordLockThread(uint32) {}
 
-// SetLock behaves as if another mount held the lock.
-func (*memoryFile) SetLock(ctx context.Context, _ *pb.Lock, wait bool) error {
-	if !wait {
+// SetLock behaves as if another mount held the lock, unless that begins at grantedLockStart.
+func (*memoryFile) SetLock(ctx context.Context, lock *pb.Lock, wait bool) error {
+	if lock.Start == grantedLockStart {
+		return nil
+	} else if !wait {
 		return syscall.EAGAIN
 	}
 	<-ctx.Done()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -59,4 +60,55 @@ func TestLockFromTheEndOfAnAppendOnlyDescriptorFollowsARemoteChange(t *testing.T
 			t.Errorf("the lock has %d bytes at %d (error %v), expected 2 at 3", lock.Len, lock.Start, err)
 		}
 	}
+}
+
+// grantedLockStart is the only offset at which memoryFile.SetLock grants a lock.
+const grantedLockStart = 1 << 20
+
+// expectPositionAfterAppendFlag appends one byte.
+func expectPositionAfterAppendFlag(t *testing.T, file *os.File, expected int64) {
+	t.Helper()
+	_, err := unix.Pwritev2(int(file.Fd()), [][]byte{{'x'}}, -1, unix.RWF_APPEND)
+	checkError(t, err)
+	if position, err := file.Seek(0, io.SeekCurrent); position != expected {
+		t.Errorf("the position after the append to %s is %d (error %v), expected %d", file.Name(), position, err, expected)
+	}
+}
+
+func TestLockIsGrantedWithTheTrueSize(t *testing.T) {
+	mount := startMount(t, directReadsVariable+"=1", longLeaseVariable+"=1")
+	for name, flags := range map[string]int{"append": os.O_WRONLY | os.O_APPEND, "update": os.O_RDWR} {
+		mount.addFile(name, "abc")
+		file := mount.openFile(name, flags)
+		for command, content := range map[int]string{unix.F_SETLK: "abcdefgh", unix.F_SETLKW: "a"} {
+			mount.writeRemotely(name, content)
+			checkError(t, unix.FcntlFlock(file.Fd(), command, &unix.Flock_t{Type: unix.F_WRLCK, Start: grantedLockStart}))
+			expectPositionAfterAppendFlag(t, file, int64(len(content))+1)
+		}
+	}
+}
+
+func TestIdleAppendOnlyDescriptorGetsEachRemoteSize(t *testing.T) {
+	mount := startMount(t, directReadsVariable+"=1", longLeaseVariable+"=1")
+	mount.addFile("file", "abc")
+	file := mount.openFile("file", os.O_WRONLY|os.O_APPEND)
+	for _, content := range []string{"abcde", "abcdefg", "a"} {
+		mount.writeRemotely("file", content)
+		for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+			if size, _ := getKernelSize(int(file.Fd()), ""); size == uint64(len(content)) {
+				break
+			}
+		}
+		expectPositionAfterAppendFlag(t, file, int64(len(content))+1)
+	}
+}
+
+func TestAppendAfterAnOvertakenOneHasTheTruePosition(t *testing.T) {
+	mount := startMount(t, directReadsVariable+"=1", longLeaseVariable+"=1")
+	mount.addFile("file", "a")
+	file := mount.openFile("file", os.O_WRONLY|os.O_APPEND)
+	mount.callDaemon("AppendAtNextWrite", []byte("bb"))
+	_, err := file.WriteString("c")
+	checkError(t, err)
+	expectPositionAfterAppendFlag(t, file, 5)
 }

@@ -216,15 +216,19 @@ type sizeReader struct {
 	thread uint32
 }
 
+func (pages *pageState) finishPendingReply() {
+	if pages.size.pendingReplyCount--; pages.size.pendingReplyCount == 0 {
+		pages.watchdogSlot.AllowRaise()
+	}
+}
+
 // NeedsFinish reports whether Finish must follow the reply. It then replaces Revoke.
 func (grant *Grant) NeedsFinish() bool { return grant.sizeReader != nil }
 
 // Finish records that the reply is written.
 func (grant *Grant) Finish() {
 	grant.cache.updateNode(grant.sizeReader.file, func(node *node) {
-		if node.pages.size.pendingReplyCount--; node.pages.size.pendingReplyCount == 0 {
-			node.pages.watchdogSlot.AllowRaise()
-		}
+		node.pages.finishPendingReply()
 		node.pages.size.addReader(grant.sizeReader.thread)
 	})
 	if deadline, hasTimeouts := grant.GetDeadline(); hasTimeouts && time.Until(deadline) < 0 {

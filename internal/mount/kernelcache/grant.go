@@ -76,7 +76,7 @@ func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) 
 		}
 		// A timeout on a file that other mounts keep changing would delay each change.
 		isContended := node.contendedUntil != 0 && !fragment.IsDirectory(attributes.ID) && getNow() < node.contendedUntil
-		delaysRestoration := node.pages.restoration.appenderCount > 0 && node.pages.userCount > 0
+		delaysRestoration := node.pages.mayNeedExactSize()
 		if node.sent.recordReply(attributes); isContended || delaysRestoration || node.pages.mayHaveStores() || grant.cache.isChanging(&node.sent) {
 			return
 		}

@@ -103,7 +103,7 @@ type HandleKind struct {
 func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isContended bool) {
 	cache, file := grant.cache, attributes.ID
 	if kind.IsAppending {
-		defer cache.addAppender(file, !kind.IsCreated && getLeaseExpiry(attributes) != 0)
+		defer grant.addAppender(attributes, kind.IsCreated)
 	}
 	defer grant.publishSizeAtOpen(file, attributes.Size, kind.Opener)
 	var isFinished, isCovered, mustRevoke, mustLower, differsFromImposed bool

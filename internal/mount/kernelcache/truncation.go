@@ -2,7 +2,6 @@ package kernelcache
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -23,8 +22,6 @@ const (
 	truncationRevokeTimeout = lease.Duration
 	// cleanDropTimeout is how long a truncation waits for a drop before it takes a page for dirty. ReplyMargin is if a revocation waits too.
 	cleanDropTimeout = time.Second
-	// refreshAttemptCount is the number of attempts to replace an outdated size. A change delay and a reply that raced with another each cost one.
-	refreshAttemptCount = 3
 )
 
 var errDirtyPage = fmt.Errorf("a mapped page became dirty before the truncation began, and would block each recall during it: %w", syscall.EINTR)
@@ -162,25 +159,6 @@ func (pages *pageState) finishLockedRequest() {
 		pages.fillsHeldUntil = max(pages.fillsHeldUntil, getNow().addDuration(ReplyMargin))
 	}
 	pages.syncStartedAt = 0
-}
-
-// refreshUnleasedSize gives the kernel the present size of a file without users, for which no recall sets the marker.
-// A failure leaves the size that is recorded.
-func (cache *Cache) refreshUnleasedSize(ctx context.Context, file uint64) {
-	for range refreshAttemptCount {
-		var hasUsers bool
-		if cache.updateNode(file, func(node *node) { hasUsers = node.pages.userCount > 0 }); hasUsers {
-			return
-		}
-		attributes, err := cache.backend.GetAttributes(ctx, file)
-		if err != nil {
-			return
-		}
-		cache.raiseSize(&attributes, SizeFromKernel, func(size *sizeState) bool { return attributes.Size <= size.announced })
-		if !errors.Is(cache.lowerSize(ctx, &attributes, 0, func() {}), errNotCovered) {
-			return
-		}
-	}
 }
 
 // BeginTruncation precedes a request after which the kernel sets the size of file itself, even if the

@@ -175,6 +175,25 @@ func (write *Write) Finish(offset uint64, length int) {
 	}
 	if mustRaise, loweringCount := write.recordEnd(write.kernelOffset+uint64(length), length > 0, isMisplaced); mustRaise {
 		cache.sendLargerSize(file, offset+uint64(length), loweringCount)
+	} else if isMisplaced {
+		write.correctUnleasedSize(offset + uint64(length))
+	}
+}
+
+// correctUnleasedSize follows an append to a file without users that has ended at end, and not where the kernel
+// believes. Each further append would otherwise begin at another size than the file's.
+func (write *Write) correctUnleasedSize(end uint64) {
+	var mustRaise bool
+	write.cache.updateNode(write.file, func(node *node) {
+		pages := &node.pages
+		if mustRaise = pages.userCount == 0 && end > pages.size.announced; mustRaise {
+			pages.size.beginRaise(end)
+		} else {
+			write.cache.outdateSize(write.file, pages)
+		}
+	})
+	if mustRaise {
+		write.cache.raiseAroundReads(write.file, end)
 	}
 }
 

@@ -101,7 +101,7 @@ func (handle *Handle) changeLeasedFile(ctx context.Context, write *writeRequest,
 		return writer.changeBuffer(ctx, handle, isLeaseOptional, func(base *pb.Inode) error { return change(writer, base) })
 	}
 	err := writer.runChange(ctx, handle, func() error {
-		err := changeBuffer(writer.mayWriteThrough(write) && !write.needsLease)
+		err := changeBuffer(writer.mayWriteThrough(handle, write) && !write.needsLease)
 		if errors.Is(err, errContended) {
 			if err = writer.writeThrough(ctx, handle, write); errors.Is(err, syscall.EBUSY) {
 				err = changeBuffer(false)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -21,8 +22,23 @@ const (
 
 var errContended = errors.New("other mounts are writing the file, so an optional write lease is not acquired")
 
-func (writer *fileWriter) mayWriteThrough(write *writeRequest) bool {
-	return write != nil && len(write.data) > 0 && writer.runBytes+len(write.data) <= fragment.MaxInlineLength && writer.runLength <= maxWriteThroughRun
+func (writer *fileWriter) mayWriteThrough(handle *Handle, write *writeRequest) bool {
+	isSmall := write != nil && len(write.data) > 0 && writer.runBytes+len(write.data) <= fragment.MaxInlineLength && writer.runLength <= maxWriteThroughRun
+	// The owner recalls this mount's own lease, which replaces the kernel's size unless the file is only appended to. Under a
+	// lock, that size is the position of the next append, and no other writer is waiting for the write lease.
+	isAppendOnly := handle.flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND
+	return isSmall && (isAppendOnly || !writer.state.hasExclusiveLock())
+}
+
+// hasExclusiveLock reports whether the owner has granted this mount one on any range of file.
+func (file *inodeState) hasExclusiveLock() bool {
+	table := file.locks.Load()
+	if table == nil {
+		return false
+	}
+	table.confirmed.mutex.Lock()
+	defer table.confirmed.mutex.Unlock()
+	return slices.ContainsFunc(table.confirmed.locks, func(lock *pb.Lock) bool { return lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE })
 }
 
 // writeThrough fails with EBUSY, and has no effect, if write needs the lease. The caller holds operation, and no lease.
