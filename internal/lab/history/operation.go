@@ -138,6 +138,8 @@ type Operation struct {
 	IsFinal bool `json:"final,omitempty"`
 	// Method is how a read or a write transfers its bytes.
 	Method Method `json:"method,omitempty"`
+	// IsAppendOnly marks an append with a Method through a descriptor with O_WRONLY and O_APPEND.
+	IsAppendOnly bool `json:"append_only,omitempty"`
 	// MayUsePageCache marks a read whose Method uses the page cache, or one through a read-only
 	// descriptor of a FUSE mount with cached reads.
 	MayUsePageCache bool `json:"page_cache,omitempty"`

@@ -49,7 +49,7 @@ func (fs *fileSystem) writePart(request request, input *fuse.WriteIn, length int
 	}
 	continuation := &volume.Continuation{IsNewCall: func() bool { return fs.isFirstPart(request, input, length) }}
 	err := fs.writeFile(request, continuation)
-	if err != nil && continuation.IsApplied && !continuation.IsNewCall() && !isSubmitting(procfs.Thread(request.Pid)) {
+	if err != nil && continuation.IsApplied && !continuation.IsNewCall() && !isSubmitting(request, input) {
 		file.unreportedError.Store(&err)
 		file.hasUncountedPart.Store(true)
 	}
@@ -59,7 +59,7 @@ func (fs *fileSystem) writePart(request request, input *fuse.WriteIn, length int
 // isFirstPart reports whether the WRITE request of length bytes is known to begin its call.
 func (fs *fileSystem) isFirstPart(request request, input *fuse.WriteIn, length int) bool {
 	thread := procfs.Thread(request.Pid)
-	call, err := thread.ReadSystemCall()
+	call, err := readWritingCall(request, input)
 	write, isTransfer := parseTransfer(call)
 	if err != nil || !isTransfer || !write.isWrite || write.isVector || !fs.isDescriptorOf(request, write.descriptor) {
 		return false
@@ -68,9 +68,9 @@ func (fs *fileSystem) isFirstPart(request request, input *fuse.WriteIn, length i
 	return write.buffer.Length == uint64(length) || err == nil && flags&syscall.O_APPEND == 0 && write.offset == input.Offset
 }
 
-// isSubmitting reports whether thread is known to wait for an asynchronous write, which fails if any of its parts does.
-func isSubmitting(thread procfs.Thread) bool {
-	call, err := thread.ReadSystemCall()
+// isSubmitting reports whether the thread of request is known to wait for an asynchronous write, which fails if any of its parts does.
+func isSubmitting(request request, input *fuse.WriteIn) bool {
+	call, err := readWritingCall(request, input)
 	return errors.Is(err, procfs.ErrRingWorker) || err == nil && !call.MayBe32Bit && call.Number == unix.SYS_IO_SUBMIT
 }
 

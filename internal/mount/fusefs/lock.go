@@ -56,7 +56,9 @@ func (fs *fileSystem) waitForLock(request request) error {
 		return err
 	}
 	source := request.getLockSource(handle)
-	request.Detach(func(ctx context.Context) syscall.Errno { return volume.GetErrno(fs.changeLock(ctx, source, lock, true)) })
+	request.Detach(func(ctx context.Context) syscall.Errno {
+		return volume.GetErrno(fs.changeLock(ctx, source, lock, true))
+	})
 	return nil
 }
 

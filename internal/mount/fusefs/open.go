@@ -44,6 +44,8 @@ type openFile struct {
 	lastMarkedAppend atomic.Pointer[markedAppend]
 	lockOptions      lockOptions
 	lastWriter       lastWriter
+	// isSizeUser states that kernelcache.Cache.AddSizeUser has overridden kind.NeedsNoLease.
+	isSizeUser atomic.Bool
 }
 
 func (fs *fileSystem) getHandle(number uint64) Handle { return fs.files.getState(number).handle }
@@ -188,6 +190,7 @@ func (fs *fileSystem) releaseFile(request request) error {
 	if err := file.handle.Release(uninterruptible); err != nil {
 		fs.logger.Warn("cannot release a closed file", "file", fragment.Format(request.id), "error", err)
 	}
+	file.kind.NeedsNoLease = file.kind.NeedsNoLease && !file.isSizeUser.Load()
 	fs.cache.Release(request.id, file.kind)
 	fs.files.removeHandle(input.Fh)
 	if !fragment.IsSealed(request.id) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -62,16 +63,49 @@ func (fs *fileSystem) findLockBase(request request, file *openFile, lock *pb.Loc
 	} else if lock.IsFlock || !file.kind.NeedsNoLease || !file.kind.IsAppending { // A recall gives the other handles the marker.
 		return 0, false
 	}
-	thread := procfs.Thread(request.Pid)
-	call, err := thread.ReadSystemCall()
-	var argument struct { // This is the start of struct flock.
-		Type, Whence  int16
-		_             int32
-		Start, Length int64
+	argument, isKnown := fs.readLockArgument(procfs.Thread(request.Pid))
+	return lock.Start - uint64(argument.Start+min(argument.Length, 0)), isKnown && argument.Whence == io.SeekEnd
+}
+
+// lockArgument is the start of struct flock on a 64-bit machine.
+type lockArgument struct {
+	Type, Whence  int16
+	_             int32
+	Start, Length int64
+}
+
+// lockArgument32 is the start of struct flock, or with int64 that of struct flock64, on i386.
+type lockArgument32[Offset int32 | int64] struct {
+	Type, Whence  int16
+	Start, Length Offset
+}
+
+func readLockArgument32[Offset int32 | int64](thread procfs.Thread, address uint64) (lockArgument, error) {
+	var argument lockArgument32[Offset]
+	err := thread.ReadValue(address, &argument)
+	return lockArgument{Whence: argument.Whence, Start: int64(argument.Start), Length: int64(argument.Length)}, err
+}
+
+// readLockArgument returns that of the fcntl(2) in which thread waits.
+func (fs *fileSystem) readLockArgument(thread procfs.Thread) (argument lockArgument, isKnown bool) {
+	// These are the numbers of i386 and of 32-bit Arm. The commands above lastShortCommand take struct flock64.
+	const fcntlNumber, fcntl64Number, lastShortCommand = 55, 221, 7
+	call, err := thread.WaitForSystemCall()
+	is32Bit := call.MayBe32Bit && (call.Number == fcntlNumber || call.Number == fcntl64Number)
+	if err != nil || !is32Bit && call.Number != unix.SYS_FCNTL {
+		return argument, false
 	}
-	if err != nil || call.MayBe32Bit || call.Number != unix.SYS_FCNTL ||
-		fs.device.UseOwnMount(func(string) error { return thread.ReadValue(call.Arguments[2], &argument) }) != nil {
-		return 0, false
-	}
-	return lock.Start - uint64(argument.Start+min(argument.Length, 0)), argument.Whence == io.SeekEnd
+	command, address := call.Arguments[1], call.Arguments[2]
+	err = fs.device.UseOwnMount(func(string) (err error) {
+		switch {
+		case is32Bit && command <= lastShortCommand:
+			argument, err = readLockArgument32[int32](thread, address)
+		case is32Bit && runtime.GOARCH == "amd64": // Arm aligns the offsets as a 64-bit machine does.
+			argument, err = readLockArgument32[int64](thread, address)
+		default:
+			err = thread.ReadValue(address, &argument)
+		}
+		return err
+	})
+	return argument, err == nil
 }

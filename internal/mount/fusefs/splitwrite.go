@@ -12,7 +12,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
-	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
@@ -133,7 +132,8 @@ func (fs *fileSystem) mayContinue(request request, length int) bool {
 	if length > (pageLimit-1)*os.Getpagesize() {
 		return true
 	}
-	call, err := procfs.Thread(request.Pid).ReadSystemCall()
+	input, _ := fusedev.ParseInput[fuse.WriteIn](request.Request)
+	call, err := readWritingCall(request, input)
 	write, isTransfer := parseTransfer(call)
 	return err != nil || !isTransfer || !write.isWrite || write.isVector
 }

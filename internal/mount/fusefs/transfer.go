@@ -20,6 +20,8 @@ type transfer struct {
 	// With isVector, buffer has the address and the number of the segments.
 	buffer            procfs.Segment
 	isVector, isWrite bool
+	// is32Bit states that the address and the length of each segment have 32 bits.
+	is32Bit bool
 	// offset is math.MaxUint64 for the descriptor's position.
 	offset uint64
 	// flags has the RWF_ bits.
@@ -38,10 +40,17 @@ type controlBlock struct {
 	Offset     uint64
 }
 
-// parseTransfer reports whether call is read(2), write(2) or one of their positional and vector forms.
+// nativeWriteCalls maps the writes of i386 to those of this architecture. The first two have the same numbers on 32-bit Arm. A 64-bit
+// thread can have 32-bit addresses too, but no number is that of a write on one of the two, and of a call that writes a file on the other.
+var nativeWriteCalls = map[int]int{4: unix.SYS_WRITE, 146: unix.SYS_WRITEV, 181: unix.SYS_PWRITE64, 334: unix.SYS_PWRITEV, 379: unix.SYS_PWRITEV2}
+
+// parseTransfer reports whether call is read(2), write(2) or one of their positional and vector forms. Of a 32-bit thread, it knows only the writes.
 func parseTransfer(call procfs.SystemCall) (parsed transfer, isTransfer bool) {
 	arguments := call.Arguments
 	parsed = transfer{descriptor: uint32(arguments[0]), buffer: procfs.Segment{Address: arguments[1], Length: arguments[2]}, offset: arguments[3]}
+	if number, isWrite := nativeWriteCalls[call.Number]; isWrite && call.MayBe32Bit {
+		call.Number, parsed.is32Bit, parsed.offset = number, true, arguments[3]&math.MaxUint32|arguments[4]<<32
+	}
 	switch call.Number {
 	case unix.SYS_READ, unix.SYS_WRITE:
 		parsed.isWrite, parsed.offset = call.Number == unix.SYS_WRITE, math.MaxUint64
@@ -56,7 +65,12 @@ func parseTransfer(call procfs.SystemCall) (parsed transfer, isTransfer bool) {
 	default:
 		return parsed, false
 	}
-	return parsed, !call.MayBe32Bit
+	return parsed, parsed.isWrite || !call.MayBe32Bit
+}
+
+// isAppend reports whether a write goes to the end of the file. descriptorFlags are those of open(2).
+func (current *transfer) isAppend(descriptorFlags uint32) bool {
+	return current.flags&unix.RWF_APPEND != 0 || descriptorFlags&unix.O_APPEND != 0 && current.flags&unix.RWF_NOAPPEND == 0
 }
 
 // resolvePosition replaces an offset of math.MaxUint64, and returns the open(2) flags of the descriptor.
@@ -74,7 +88,18 @@ func (fs *fileSystem) listSegments(thread procfs.Thread, current transfer) []pro
 		return []procfs.Segment{current.buffer}
 	}
 	segments := make([]procfs.Segment, min(current.buffer.Length, maxSegmentCount))
-	if fs.device.UseOwnMount(func(string) error { return thread.ReadValue(current.buffer.Address, segments) }) != nil {
+	readSegments := func(string) error {
+		if !current.is32Bit {
+			return thread.ReadValue(current.buffer.Address, segments)
+		}
+		words := make([][2]uint32, len(segments))
+		err := thread.ReadValue(current.buffer.Address, words)
+		for index, pair := range words {
+			segments[index] = procfs.Segment{Address: uint64(pair[0]), Length: uint64(pair[1])}
+		}
+		return err
+	}
+	if fs.device.UseOwnMount(readSegments) != nil {
 		return nil
 	}
 	return segments
@@ -97,7 +122,7 @@ func (fs *fileSystem) readSubmittedWrites(thread procfs.Thread, count, address u
 				return err
 			}
 			if isVector := block.Opcode == opcodeWriteVector; isVector || block.Opcode == opcodeWrite {
-				transfers = append(transfers, transfer{block.Descriptor, block.Buffer, isVector, true, block.Offset, block.Flags})
+				transfers = append(transfers, transfer{descriptor: block.Descriptor, buffer: block.Buffer, isVector: isVector, isWrite: true, offset: block.Offset, flags: block.Flags})
 			}
 		}
 		return nil

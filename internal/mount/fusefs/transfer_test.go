@@ -108,3 +108,28 @@ func TestDelayedUndoOfAFailedWriteTruncatesNothing(t *testing.T) {
 		}
 	})
 }
+
+// The request of each write equals that of an append, and another mount overtakes it.
+func TestOvertakenAsynchronousWriteIsMovedOnlyWithProof(t *testing.T) {
+	mount := startMount(t, directReadsVariable+"=1", longLeaseVariable+"=1")
+	for flags, expected := range map[int]string{0: "abbc", unix.RWF_NOAPPEND: "acb"} {
+		for method, write := range workload.ListAsynchronousTransfers(true, flags) {
+			name := method + expected
+			mount.addFile(name, "a")
+			descriptor := int(mount.openFile(name, os.O_WRONLY|os.O_APPEND).Fd())
+			mount.callDaemon("AppendAtNextWrite", []byte("bb"))
+			if _, err := write(descriptor, []byte("c"), 1); !errors.Is(err, syscall.EAGAIN) {
+				checkError(t, err)
+				mount.expectContent(name, expected)
+				continue
+			}
+			mount.expectContent(name, "abb")
+			if flags == 0 { // The repetition succeeds although the file has changed again.
+				mount.writeRemotely(name, "abbb")
+				_, err := write(descriptor, []byte("c"), 1)
+				checkError(t, err)
+				mount.expectContent(name, "abbbc")
+			}
+		}
+	}
+}

@@ -47,7 +47,7 @@ func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fu
 	switch {
 	case input.Flags&syscall.O_APPEND != 0:
 		return fs.storeAppend(ctx, request, input, data, write)
-	case write.IsAtMarker && !isExplicitOffset(procfs.Thread(request.Pid), offset):
+	case write.IsAtMarker && !isExplicitOffset(request, input):
 		return handle.Append(ctx, data)
 	case !write.MayBeAtEnd || write.IsAtMarker:
 		return offset, handle.Write(ctx, data, offset)
@@ -56,6 +56,7 @@ func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fu
 	if !errors.Is(err, volume.ErrSizeChanged) {
 		return offset, err
 	}
+	write.Suspend()
 	switch fs.getOffsetSource(request, input, data) {
 	case offsetFromKernel:
 		return handle.Append(ctx, data)
@@ -69,51 +70,85 @@ func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fu
 	return offset, err
 }
 
-// storeAppend is storeWrite for a descriptor with O_APPEND.
+// storeAppend is storeWrite for a descriptor with O_APPEND. It moves data from the offset of the request only with proof that
+// the call is an append: the marker as that offset, or a traced call without RWF_NOAPPEND.
 func (fs *fileSystem) storeAppend(ctx context.Context, request request, input *fuse.WriteIn, data []byte, write *kernelcache.Write) (uint64, error) {
 	handle, offset := fs.getHandle(input.Fh), input.Offset
-	if attributes, isCached := fs.backend.GetCachedAttributes(request.id); isCached && attributes.Size == offset { // Both kinds then have one result.
+	if fs.isLeasedSize(ctx, request.id, offset) { // Both kinds then have one result.
 		if err := handle.WriteAtEnd(ctx, data, offset); !errors.Is(err, volume.ErrSizeChanged) {
 			return offset, err
 		}
+		write.Suspend()
 	}
-	if write.IsAtMarker || fs.cache.MayHaveReadSize(request.id, offset) {
-		call, err := procfs.Thread(request.Pid).ReadSystemCall()
-		mayHaveFlag := err == nil && (call.Number == unix.SYS_PWRITEV2 || call.Number == unix.SYS_IO_SUBMIT)
-		if mayHaveFlag && fs.getOffsetSource(request, input, data) == offsetFromCaller {
-			return offset, handle.Write(ctx, data, offset)
-		}
-		return handle.Append(ctx, data)
-	}
-	switch fs.getOffsetSource(request, input, data) {
-	case offsetFromCaller:
+	source := fs.getOffsetSource(request, input, data)
+	switch {
+	case source == offsetFromCaller:
 		return offset, handle.Write(ctx, data, offset)
-	case offsetFromKernel:
+	case source == offsetFromKernel, write.IsAtMarker:
 		return handle.Append(ctx, data)
-	default:
+	case !fs.cache.MayHaveReadSize(request.id, offset):
 		return offset, errUnknownOffset
+	case source == offsetHidden && fs.allowsUntraceableCallers: // The shell and stdio would not repeat a plain append that fails.
+		return handle.Append(ctx, data)
 	}
+	err := handle.WriteAtEnd(ctx, data, offset)
+	if errors.Is(err, volume.ErrSizeChanged) {
+		write.Suspend()
+		// Each further change then sets the marker, which is proof. So the repetition need not win a race with the other mounts.
+		if file := fs.files.getState(input.Fh); file.kind.NeedsNoLease && !file.isSizeUser.Swap(true) {
+			fs.cache.AddSizeUser(request.id)
+		}
+		write.Reject(ctx)
+		fs.cache.StartLockWait(request.id) // After that no append can have read offset, so a repetition with RWF_NOAPPEND fails for good.
+	}
+	return offset, err
 }
 
-// isExplicitOffset reports whether thread is known to wait in a positional write at offset.
-func isExplicitOffset(thread procfs.Thread, offset uint64) bool {
-	call, err := thread.ReadSystemCall()
-	isPositional := call.Number == unix.SYS_PWRITE64 || call.Number == unix.SYS_PWRITEV || call.Number == unix.SYS_PWRITEV2 && call.Arguments[5]&unix.RWF_APPEND == 0
-	return err == nil && isPositional && call.Arguments[3] == offset
+// isLeasedSize reports whether file has a lease and size. It includes this mount's buffered writes.
+func (fs *fileSystem) isLeasedSize(ctx context.Context, file, size uint64) bool {
+	if fs.backend.GetLeaseExpiry(file) == 0 {
+		return false
+	}
+	attributes, err := fs.backend.GetAttributes(ctx, file)
+	return err == nil && attributes.Size == size
 }
 
-// getOffsetSource reads the system call in which the thread of request waits. An asynchronous write that does not extend the
-// kernel's size arrives while its thread goes on. An append is such a write if the marker arrives just after it has read its offset.
+// readWritingCall returns the system call of the thread of a WRITE. Without O_DIRECT, that is the call that has sent it.
+func readWritingCall(request request, input *fuse.WriteIn) (procfs.SystemCall, error) {
+	if input.Flags&syscall.O_DIRECT == 0 {
+		return procfs.Thread(request.Pid).WaitForSystemCall()
+	}
+	return procfs.Thread(request.Pid).ReadSystemCallOfSubmitter()
+}
+
+// isExplicitOffset reports whether the thread of request is known to wait in a positional write at the offset of input.
+func isExplicitOffset(request request, input *fuse.WriteIn) bool {
+	call, err := readWritingCall(request, input)
+	write, isTransfer := parseTransfer(call)
+	return err == nil && isTransfer && write.isWrite && !write.isAppend(0) && write.offset == input.Offset
+}
+
+// getOffsetSource reads the system call in which the thread of request waits. With O_DIRECT, an asynchronous write that does not extend
+// the kernel's size arrives while its thread goes on. An append is such a write if the marker arrives just after it has read its offset.
+// So then, and among the writes of io_submit(2), only the caller's memory tells which write has sent the request. A page fault in that
+// memory can send a READ of this file, so no Write may be prepared.
 func (fs *fileSystem) getOffsetSource(request request, input *fuse.WriteIn, data []byte) offsetSource {
 	thread := procfs.Thread(request.Pid)
-	call, err := thread.ReadSystemCall()
-	if errors.Is(err, procfs.ErrRingWorker) || errors.Is(err, procfs.ErrNoSystemCall) {
+	call, err := readWritingCall(request, input)
+	single, isTransfer := parseTransfer(call)
+	isWriteCall, isOwnCall := isTransfer && single.isWrite, input.Flags&syscall.O_DIRECT == 0
+	switch {
+	case errors.Is(err, procfs.ErrRingWorker) || errors.Is(err, procfs.ErrNoSystemCall):
 		return offsetUnknown
-	} else if err != nil || call.MayBe32Bit {
+	case err != nil || call.MayBe32Bit && !isWriteCall:
 		return offsetHidden
+	case isWriteCall && isOwnCall && single.isAppend(input.Flags):
+		return offsetFromKernel
+	case isWriteCall && isOwnCall:
+		return offsetFromCaller
 	}
 	var writes []transfer
-	if single, isTransfer := parseTransfer(call); isTransfer && single.isWrite {
+	if isWriteCall {
 		writes = []transfer{single}
 	} else if call.Number == unix.SYS_IO_SUBMIT {
 		writes, err = fs.readSubmittedWrites(thread, call.Arguments[1], call.Arguments[2])
@@ -128,7 +163,7 @@ func (fs *fileSystem) getOffsetSource(request request, input *fuse.WriteIn, data
 		}
 		var flags uint32
 		flags, err = write.resolvePosition(thread)
-		if write.flags&unix.RWF_APPEND != 0 || flags&syscall.O_APPEND != 0 && write.flags&unix.RWF_NOAPPEND == 0 {
+		if write.isAppend(flags) {
 			isAppended = isAppended || fs.isPartOf(thread, data, fs.listSegments(thread, *write))
 		} else if write.offset <= input.Offset {
 			isPositional = isPositional || sliceSegments(fs.listSegments(thread, *write), input.Offset-write.offset, uint64(len(data))) != nil

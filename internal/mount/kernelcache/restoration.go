@@ -151,14 +151,15 @@ func (cache *Cache) refreshUnleasedSize(ctx context.Context, file uint64) {
 	}
 }
 
-// addAppender records a new handle with O_APPEND, which was opened with attributes. If those have a lease and the
-// reply does not carry them, it makes one attempt to give the kernel their size.
+// addAppender records a new handle with O_APPEND, which was opened with attributes. Unless the reply carries
+// them, it makes one attempt to give the kernel the true size. For a file with users, that needs their lease.
 func (grant *Grant) addAppender(attributes *volume.Attributes, isCreated bool) {
 	cache, file, hasLease := grant.cache, attributes.ID, getLeaseExpiry(attributes) != 0
+	var isExact bool
 	cache.updateNode(file, func(node *node) {
 		state, size := &node.pages.restoration, &node.pages.size
 		state.appenderCount++
-		isExact := isCreated || size.lowerBound >= attributes.Size && size.announced <= attributes.Size
+		isExact = isCreated || size.lowerBound >= attributes.Size && size.announced <= attributes.Size
 		state.isOutdated = !isExact || !hasLease || node.pages.recallCount > grant.invalidationCount
 		if !state.hasLeaseCheck {
 			state.hasLeaseCheck = true
@@ -167,6 +168,8 @@ func (grant *Grant) addAppender(attributes *volume.Attributes, isCreated bool) {
 	})
 	if hasLease && !isCreated {
 		cache.restoreSize(file)
+	} else if !isExact {
+		cache.refreshUnleasedSize(context.Background(), file)
 	}
 	cache.updateNode(file, func(node *node) { cache.scheduleRestoration(file, &node.pages) })
 }

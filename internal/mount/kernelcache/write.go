@@ -80,6 +80,29 @@ func (write *Write) Reject(ctx context.Context) {
 	write.cache.updateNode(write.file, func(node *node) { delete(node.pages.size.former.sizes, write.kernelOffset) })
 }
 
+// Suspend undoes PrepareWrite after an attempt that had no effect, so that no READ waits for the write until its next attempt.
+func (write *Write) Suspend() {
+	write.cache.updateNode(write.file, func(node *node) { write.endPreparation(&node.pages) })
+}
+
+func (write *Write) endPreparation(pages *pageState) {
+	if write.isPrepared {
+		pages.preparedWrites = slices.DeleteFunc(pages.preparedWrites, func(other *Write) bool { return other == write })
+		pages.writeNumber++
+		write.isPrepared = false
+	}
+}
+
+// AddSizeUser makes a handle with O_WRONLY and O_APPEND count as one without HandleKind.NeedsNoLease. Write.Reject must follow.
+func (cache *Cache) AddSizeUser(file uint64) {
+	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		if pages.countUser(HandleKind{IsWritable: true}, 1); pages.userCount == 1 {
+			pages.expiry, pages.size.isMarked = 0, false
+		}
+	})
+}
+
 // PrepareWrite implements volume.WriteHook.
 func (write *Write) PrepareWrite() {
 	if write.isPrepared {
@@ -225,10 +248,8 @@ func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) (mu
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		pages.finishLockedRequest()
-		if pages.writeCount--; write.isPrepared {
-			pages.preparedWrites = slices.DeleteFunc(pages.preparedWrites, func(other *Write) bool { return other == write })
-			pages.writeNumber++
-		}
+		pages.writeCount--
+		write.endPreparation(pages)
 		if hasEffect {
 			pages.version.isBuffered, pages.restoration.delay, pages.size.ownChangeCount = true, 0, cache.invalidationCount.Add(1)
 			// An asynchronous write holds the lock only if it was an extension when it was submitted.

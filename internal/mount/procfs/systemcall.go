@@ -18,6 +18,10 @@ const (
 	maxSleepRunTime = time.Millisecond
 	// sleepTimeout replaces maxSleepRunTime if the kernel reports no processor time.
 	sleepTimeout = 250 * time.Millisecond
+	// schedulingTimeout ends the wait for a thread that gets no processor at all.
+	schedulingTimeout = time.Minute
+	// executionPollInterval is the period at which a blocked read checks whether its thread is in execve(2).
+	executionPollInterval = 5 * time.Millisecond
 )
 
 // ErrNoSystemCall is the result of ReadSystemCall for a thread that waits in none.
@@ -52,6 +56,44 @@ func (thread Thread) ReadSystemCall() (call SystemCall, err error) {
 			return call, ErrNoSystemCall
 		}
 	}
+}
+
+// WaitForSystemCall is ReadSystemCall for a thread that is known to wait for a reply of this mount. It has
+// sent its request, so it will sleep in that call however long the scheduler delays it.
+func (thread Thread) WaitForSystemCall() (SystemCall, error) {
+	line, err := thread.ReadWhenAsleep("syscall", schedulingTimeout)
+	if err != nil {
+		return SystemCall{}, err
+	}
+	return parseSystemCall(line)
+}
+
+// ReadSystemCallOfSubmitter is ReadSystemCall for a thread that may have gone on after an asynchronous request. In execve(2) it
+// waits for that request while it holds the lock that the read needs. So the read is left behind if the thread is found there.
+func (thread Thread) ReadSystemCallOfSubmitter() (SystemCall, error) {
+	var call SystemCall
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		call, err = thread.ReadSystemCall()
+		result <- err
+	}()
+	for {
+		select {
+		case err := <-result:
+			return call, err
+		case <-time.After(executionPollInterval):
+		}
+		if slices.ContainsFunc(thread.ListSiblings(), Thread.isWaitingForAIO) {
+			return SystemCall{}, ErrNoSystemCall
+		}
+	}
+}
+
+// isWaitingForAIO reports whether thread is ending its address space, and waits for the AIO requests of that. It takes no lock.
+func (thread Thread) isWaitingForAIO() bool {
+	function, _ := thread.ReadFile("wchan") // A thread that has ended waits for nothing.
+	return function == "exit_aio"
 }
 
 func parseSystemCall(line string) (call SystemCall, err error) {

@@ -162,13 +162,21 @@ func (c *checker) canReportLossAfterClose(operation *history.Operation) bool {
 }
 
 // checkRejectedWrites checks that each rejected write overlaps a mutation by another mount, and returns
-// the other operations.
+// the other operations. For the first one of io_uring through an append-only descriptor, any mutation since its open suffices.
 func (c *checker) checkRejectedWrites(operations []*history.Operation) []*history.Operation {
+	hasRejection := map[history.ID]bool{}
 	for _, write := range operations {
-		isOverlapping := func(other *history.Operation) bool {
-			return other.Mount != write.Mount && other.Kind.IsMutation() && !write.Precedes(other) && buildEntry(other).Return >= write.CallNs
+		if !write.IsRejectedWrite() {
+			continue
 		}
-		if write.IsRejectedWrite() && (write.Class == history.ClassSlots || !slices.ContainsFunc(operations, isOverlapping)) {
+		startNs := write.CallNs
+		if write.IsAppendOnly && write.Method == history.MethodIOUring && !hasRejection[write.Handle] {
+			startNs, hasRejection[write.Handle] = c.getOpenTime(write), true
+		}
+		isOverlapping := func(other *history.Operation) bool {
+			return other.Mount != write.Mount && other.Kind.IsMutation() && !write.Precedes(other) && buildEntry(other).Return >= startNs
+		}
+		if write.Class == history.ClassSlots || !slices.ContainsFunc(operations, isOverlapping) {
 			c.addViolation(RuleAvailable, write.Path, "a write fails with EAGAIN although no other mount changes the file's size", write)
 		}
 	}

@@ -157,8 +157,23 @@ func TestRejectedWrites(t *testing.T) {
 			b.addFinalRead(runs...)
 		}
 	}
+	rejectOnOpenDescriptor := func(isAppendOnly bool, rejectionCount int) func(*builder) {
+		return func(b *builder) {
+			handle := b.addOpen("a")
+			run := b.addWrite("b", appendTwo, 0)
+			for range rejectionCount {
+				b.addOperation("a", history.Operation{
+					Kind: history.KindAppend, Count: 1, Method: history.MethodIOUring, Handle: handle, IsAppendOnly: isAppendOnly, Errno: syscall.EAGAIN,
+				})
+			}
+			b.addFinalRead(run)
+		}
+	}
 	for class, rule := range map[history.Class]Rule{history.ClassFile: RuleLinearizable, history.ClassLog: RuleAppend} {
 		runCases(t, class, map[string]historyCase{
+			"once with O_APPEND":    {"", rejectOnOpenDescriptor(true, 1)},
+			"twice with O_APPEND":   {RuleAvailable, rejectOnOpenDescriptor(true, 2)},
+			"once without O_APPEND": {RuleAvailable, rejectOnOpenDescriptor(false, 1)},
 			"during another append": {"", rejectAppend(history.MethodIOUring, true, false)},
 			"after another append":  {RuleAvailable, rejectAppend(history.MethodIOUring, false, false)},
 			"of pwritev2":           {RuleAvailable, rejectAppend(history.MethodVectored, true, false)},

@@ -62,7 +62,7 @@ func (c *client) appendByMethod(o *object, count int64) {
 	if c.options.Profile == ProfileAppendFlag && method != history.MethodPlain {
 		flags = os.O_WRONLY
 	}
-	c.writeBlocks(o, flags, &history.Operation{Kind: history.KindAppend, Method: method, Count: count})
+	c.writeBlocks(o, flags, &history.Operation{Kind: history.KindAppend, Method: method, Count: count, IsAppendOnly: flags == appendFlags})
 }
 
 func (c *client) readByMethod(key handleKey, offset, count int64) *history.Operation {
