@@ -1,6 +1,7 @@
 package kernelcache
 
 import (
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
@@ -106,7 +107,7 @@ func (cache *Cache) BeginUnlink(id uint64, thread uint32) (call *LockedCall) {
 		node.sent.unlinkedUntil = getNow().addDuration(contentionDuration)
 		if node.sent.repliedLinkCount > 1 && !fragment.IsDirectory(id) && !node.sent.hasUnsettledPermissions() {
 			call = &LockedCall{thread: procfs.Thread(thread)}
-			node.sent.unlink = &pendingUnlink{call, node.sent.repliedLinkCount}
+			node.sent.unlink = &pendingUnlink{call, node.sent.repliedLinkCount, node.sent.permissions.mode&syscall.S_IFMT == syscall.S_IFREG}
 		}
 	})
 	return call
@@ -116,12 +117,20 @@ func (cache *Cache) BeginUnlink(id uint64, thread uint32) (call *LockedCall) {
 type pendingUnlink struct {
 	call      *LockedCall
 	linkCount uint32
+	// isRegular states that Backend.UseInode can take the file's lock. For any other type, only the thread's progress shows the end of call.
+	isRegular bool
 }
 
-// orderAfterUnlink precedes a reply whose count lacks the name of unlink. While the kernel has yet to subtract that, it is made to
-// ignore the reply. The subtraction has the same effect on all replies that are still outstanding then.
+// orderAfterUnlink precedes a reply whose count lacks the name of unlink. Until the kernel is known to have subtracted that, it is made
+// to ignore the reply. The subtraction has the same effect on all replies that are still outstanding then. It happens under
+// the inode's lock, so taking that proves it. The reply must not wait for the lock, which its own caller can hold.
 func (cache *Cache) orderAfterUnlink(file uint64, unlink *pendingUnlink) {
-	if unlink.call.isStalled() {
+	call := unlink.call
+	if unlink.isRegular && !call.checkEnd() {
+		cache.checkNotification(cache.kernel.InvalidateAttributes(file))
+		call.lockWait.Do(func() { go cache.waitForUnlink(file, call) })
+		return
+	} else if !unlink.isRegular && call.isStalled() {
 		cache.checkNotification(cache.kernel.InvalidateAttributes(file))
 		return
 	}
@@ -130,6 +139,14 @@ func (cache *Cache) orderAfterUnlink(file uint64, unlink *pendingUnlink) {
 			node.sent.unlink = nil
 		}
 	})
+}
+
+// waitForUnlink records the end of call. A mount that cannot reach its own root has no other sign of that than the reply.
+func (cache *Cache) waitForUnlink(file uint64, call *LockedCall) {
+	for _, isTaken := cache.takeInodeLock(file); !isTaken && !call.isReplied.Load(); {
+		time.Sleep(threadPollInterval)
+	}
+	call.hasEnded.Store(true)
 }
 
 // RecordUnlink records that the kernel lowers its link count of id, which may be 0.

@@ -48,7 +48,8 @@ func (file *invalidatedFile) InvalidateAttributes(uint64) error {
 
 func TestKernelIgnoresALinkCountThatOvertakesAnUnlink(t *testing.T) {
 	file := &invalidatedFile{leasedFile: openLeasedFile(100)}
-	file.cache.kernel = file
+	locked := &stalledFile{leasedFile: file.leasedFile, unlocked: make(chan struct{})}
+	file.cache.kernel, file.cache.backend = file, locked
 	checkReply := func(step string, linkCount uint32, expected int) {
 		t.Helper()
 		attributes, grant := file.buildAttributes(), file.cache.BeginGrant()
@@ -62,6 +63,9 @@ func TestKernelIgnoresALinkCountThatOvertakesAnUnlink(t *testing.T) {
 	checkReply("during the unlink", 2, 0)
 	checkReply("during the unlink", 1, 1)
 	call.RecordReply()
+	checkReply("while the unlink has the inode's lock", 1, 1)
+	close(locked.unlocked)
+	file.cache.waitWhile(file.id, leaseTimeout, func(*pageState) bool { return !call.hasEnded.Load() })
 	checkReply("after the unlink", 1, 0)
 	checkReply("after a link", 2, 0)
 	file.cache.BeginUnlink(file.id, 0)
