@@ -236,6 +236,11 @@ func (file *memoryFile) WriteAtEnd(ctx context.Context, data []byte, size uint64
 
 // submitWrite writes data with io_submit(2), and waits for it. With isMixed, the call also has an empty write without flags.
 func submitWrite(file *os.File, data []byte, offset uint64, flags int, isMixed bool) error {
+	return submitWriteAndRun(file, data, offset, flags, isMixed, func() {})
+}
+
+// submitWriteAndRun is submitWrite, and calls run before it waits.
+func submitWriteAndRun(file *os.File, data []byte, offset uint64, flags int, isMixed bool, run func()) error {
 	var aioContext uintptr
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 2, uintptr(unsafe.Pointer(&aioContext)), 0); errno != 0 {
 		return errno
@@ -251,6 +256,7 @@ func submitWrite(file *os.File, data []byte, offset uint64, flags int, isMixed b
 		blocks = append(blocks, &[8]uint64{2: block[2]})
 	}
 	_, _, submitErrno := unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, uintptr(len(blocks)), uintptr(unsafe.Pointer(&blocks[0])))
+	run()
 	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, aioContext, 0, 0); cmp.Or(submitErrno, errno) != 0 {
 		return cmp.Or(submitErrno, errno)
 	}
