@@ -26,3 +26,25 @@ each appended 60 lines at about 5 a second, and 15 of those 120 ordinary appends
 **Cost.** An append whose offset is not the cached size reads `/proc/TID/syscall`. Not measured.
 
 **Tests.** `TestWriteWithNoAppendFlagIsNeverAppended`, `TestAppendAtAnyOutdatedKernelSizeSucceeds`, and `rwf_noappend_write_is_appended.py`.
+
+## Moving a write only with proof
+
+Once a mount served no untraceable caller by default, the third choice above became affordable: the writes that cannot be traced are those of io_uring, and no longer those of every shell.
+A write leaves its offset only if that is the marker, or its traced call lacks the flag. Otherwise it gets `EAGAIN`. With `--allow-untraceable-callers`, a hidden caller's write is still appended.
+
+- **Plain appends must not depend on memory or on timing.** Without `O_DIRECT` the kernel sends a WRITE only synchronously, so the thread's registers are those of this write, and nothing else is read. The old read of `/proc` gave up
+  on a thread that had run for 1 ms, which a stolen virtual CPU can cause. That was harmless while an unknown call meant an append, so this one waits until the thread sleeps.
+- **32-bit programs** have their `write`, `writev`, `pwrite64`, `pwritev`, `pwritev2` and `fcntl` decoded. A 64-bit thread can look like one, but no number is a write in both tables. Their `io_submit` fails closed.
+- **The repetition must succeed.** With only `O_WRONLY` and `O_APPEND` descriptors a file gets no marker, so a repeated append would race with the other mounts again. After its first `EAGAIN` a descriptor therefore counts as a user of the size.
+  Giving all of them the marker from the start would end that first failure too, and expose each `>>` to `SIGXFSZ`.
+- That first `EAGAIN` can follow a change that has already returned. The history check allowed only an overlapping one. It now allows this once per descriptor, and only for io_uring.
+- An append at the size that the lease shows now skips `/proc`. Before, that held only without a write lease, so a stream read `/proc` for each append.
+
+**Two waits for the caller's own locks** turned up in the audit of these reads. Neither was reproduced.
+
+| Wait | Change |
+|---|---|
+| After `WriteAtEnd` had failed, the write still excluded READ requests while the mount read the caller's buffer. A buffer in a mapping of the same file would fault, and wait for the write. | The write is suspended first. |
+| `execve` waits for its AIO requests under `exec_update_lock`, which a read of `/proc/TID/syscall` takes (Linux 6.12, `exec_mmap` and `lock_trace`). | The read for a write with `O_DIRECT` is left behind if `wchan` shows `exit_aio`. Linux 7.3 ends the old address space outside that lock, so `TestExecutionDuringAnAsynchronousWriteReturns` passes there without the change too. |
+
+**Tests.** `TestOvertakenAsynchronousWriteIsMovedOnlyWithProof`, `TestOvertakenWritesOf32BitProgram` and `TestLockFromTheEndOf32BitProgram`.

@@ -19,3 +19,10 @@ New permissions now end the ordering, so `link` can still fail beside them.
 **What remains.** The mount cannot see a thread outside its PID namespace, and takes its call as ended with the reply. Taking the inode's lock would tell, but starts a thread and two lookups for each such removal. That was not built.
 
 **Tests.** `TestKernelIgnoresALinkCountThatOvertakesAnUnlink`. `link_misses_file_after_stalled_unlink.py` stalls the thread, and failed before the fix and passes after it, also with `--rename`. It still fails with `--untraceable`.
+
+## The inode's lock in place of the thread's state
+
+The kernel subtracts under the inode's lock. So replies with the lower count are now ignored until the thread is seen asleep, or the mount has had that lock, which it takes in the background. No reply waits any more, and `--untraceable` passes.
+
+Letting the reply itself wait for the lock was rejected. A permission check can be sent under that lock. And the subtraction makes the kernel ignore each outstanding reply, so a reply with another mount's new mode would be lost for certain.
+That case therefore remains. So does an untraceable caller's removal of a symbolic link or special file, because the lookup with which the mount reaches an inode claims a regular file.

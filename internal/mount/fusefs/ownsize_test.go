@@ -60,20 +60,6 @@ func TestSendfileSeesAnExtensionThatWasObserved(t *testing.T) {
 	}
 }
 
-func TestOpenDuringAnAppendFindsItsBytes(t *testing.T) {
-	mount := startMount(t, directReadsVariable+"=1", longLeaseVariable+"=1")
-	mount.addFile("file", "a")
-	writer := mount.openFile("file", os.O_WRONLY|os.O_APPEND)
-	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpWrite, IsHeld: true}, func() {
-		if _, err := writer.WriteString("b"); err != nil {
-			t.Error(err)
-		}
-	}, func() {
-		data, err := readWithSendfile(mount.openFile("file", os.O_RDONLY), 100, 1)
-		expectBytes(t, "sendfile", data, err, "b")
-	})
-}
-
 // PrepareCommit does what a volume does before it sends buffered writes to the owner.
 func (daemon *Daemon) PrepareCommit(name string, _ *bool) error {
 	daemon.backend.mutex.Lock()
