@@ -25,6 +25,7 @@ type mountOptions struct {
 	isBackground, hasCachedReads    bool
 	allowsUntraceableCallers        bool
 	hasStrictStat                   bool
+	onUnreachable                   unreachablePolicy
 	// optionList holds the values of -o.
 	optionList []string
 	fuse       fusedev.Options
@@ -76,6 +77,7 @@ On SIGHUP, reread the certificate, and revoked_serials from the cluster file.
 		"serve callers whose system calls the mount cannot read, as without root or from outside its PID namespace; their calls can lose data")
 	flags.BoolVar(&options.hasStrictStat, "strict-stat", false,
 		"in a cut, refuse stat(2) of a remote directory instead of showing old times; sqlite3, git init and rsync then fail below it")
+	flags.Var(&options.onUnreachable, "on-unreachable", `what a read of an unreachable file does: "refuse" fails it within 5 s, and "wait" blocks it until the link heals`)
 	flags.BoolVar(&options.isBackground, "background", false, "return once mounted, and log to --log-file")
 	flags.StringVar(&options.logPath, "log-file", "/var/log/roamfs-mount.log", "log `file` of a mount in the background")
 	flags.StringSliceVarP(&options.optionList, "options", "o", nil, "comma-separated mount `options`")
@@ -89,6 +91,11 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	}
 	if err := o.checkPrivileges(); err != nil {
 		return err
+	}
+	if o.onUnreachable {
+		if err := fusedev.CheckNoRequestTimeout(fusedev.SettingsDirectory); err != nil {
+			return fmt.Errorf("--on-unreachable=wait: %w", err)
+		}
 	}
 	o.reloadOnSignal(ctx, credentials, logger)
 	registry := metrics.NewRegistry(credentials)
@@ -117,6 +124,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	}
 	attached.HasStrictStat = o.hasStrictStat
 	attached.HasCachedReads, attached.AllowsUntraceableCallers = o.hasCachedReads, o.allowsUntraceableCallers
+	attached.WaitsForHeal = bool(o.onUnreachable)
 	mounted := volume.New(volume.Config{
 		Connection: connection, MountPoint: mountPoint, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses, ListReferenced: attached.ListReferenced, GetProcess: fusefs.GetProcess,
 		WriteBackPages: attached.WriteBackPages, MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: chooseBlockCacheBytes(o.blockCacheMiB, getMemoryBytes()),

@@ -18,6 +18,7 @@ type simUpOptions struct {
 	topologyPath, placement                      string
 	replacementTimeout                           time.Duration
 	hasLANFaults, hasCachedReads, isDetached     bool
+	onUnreachable                                unreachablePolicy
 	hasMetrics                                   bool
 }
 
@@ -67,6 +68,7 @@ A topology file is TOML. Only the site names are required; flags override it:
 	flags.StringVar(&options.placement, "placement", cluster.PlacementByDemand,
 		`when fragments move: "demand", or "on-access" to measure the bouncing that "demand" prevents`)
 	flags.BoolVar(&options.hasCachedReads, "cached-reads", false, "start the mounts with --cached-reads")
+	flags.Var(&options.onUnreachable, "on-unreachable", "start the mounts with this --on-unreachable")
 	flags.BoolVar(&options.hasLANFaults, "lan-faults", false,
 		`send LAN traffic through the emulator too: allows "sim node isolate", but adds latency`)
 	flags.BoolVar(&options.hasMetrics, "metrics", false, `serve each process's metrics and profiles at its metrics_address in "sim status --json"`)
@@ -138,6 +140,9 @@ func (o *simUpOptions) applyFlags(flags *pflag.FlagSet, topology *sim.Topology) 
 	}
 	if flags.Changed("metrics") {
 		topology.HasMetrics = o.hasMetrics
+	}
+	if flags.Changed("on-unreachable") {
+		topology.WaitsForHeal = bool(o.onUnreachable)
 	}
 	if flags.Changed("lan-faults") {
 		topology.HasLANFaults = o.hasLANFaults

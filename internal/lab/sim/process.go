@@ -113,6 +113,9 @@ func (p *process) getArguments(topology *Topology) []string {
 	if p.kind == KindNode {
 		return append(arguments, "--name", p.id, "--data", p.getPath())
 	}
+	if topology.WaitsForHeal {
+		arguments = append(arguments, "--on-unreachable=wait")
+	}
 	if topology.HasCachedReads {
 		arguments = append(arguments, "--cached-reads")
 	}

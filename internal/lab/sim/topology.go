@@ -58,6 +58,8 @@ type Topology struct {
 	HasLANFaults bool `toml:"lan_faults"`
 	// HasCachedReads starts the mounts with --cached-reads (see mount.Mount.HasCachedReads).
 	HasCachedReads bool `toml:"cached_reads"`
+	// WaitsForHeal starts the mounts with --on-unreachable=wait (see fusefs.Mount.WaitsForHeal).
+	WaitsForHeal bool `toml:"wait_for_heal,omitempty"`
 	// HasMetrics starts every process with --metrics-address, which costs a socket each. It is off because that address
 	// serves profiles to all local users. Set it to count or profile a workload (journal/regression-suite.md).
 	HasMetrics bool `toml:"metrics"`

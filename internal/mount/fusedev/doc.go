@@ -6,7 +6,7 @@
 // Invariants:
 //   - A handler may block. However many do, another goroutine reads the device.
 //   - Receiving a request and writing its reply take no contended lock and allocate nothing, except in writebacks.go.
-//   - Interrupts affect only requests that their handler has detached.
+//   - Interrupts affect only requests that their handler has detached, or watches with OnInterrupt.
 package fusedev
 
 // The values of fuse.InHeader.Opcode that have a handler, from <linux/fuse.h>.

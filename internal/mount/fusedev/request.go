@@ -135,6 +135,13 @@ func (request *Request) Detach(wait func(context.Context) syscall.Errno) {
 	})
 }
 
+// OnInterrupt has notify called if a signal interrupts the caller, or has done so. notify must not block. stop must precede the reply.
+func (request *Request) OnInterrupt(notify func()) (stop func()) {
+	interrupts, unique := &request.worker.interrupts, request.Unique
+	interrupts.addRequest(unique, notify)
+	return func() { interrupts.removeRequest(unique) }
+}
+
 // interruptTable matches INTERRUPT requests with detached requests, which two goroutines may
 // process in either order.
 type interruptTable struct {

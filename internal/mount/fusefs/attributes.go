@@ -84,15 +84,19 @@ func (fs *fileSystem) getAttributes(request request) error {
 	if !fs.mayCacheAttributes(&attributes) {
 		attributes.Expiry = 0
 	}
-	request.replyAttributes(&grant, &attributes)
+	output := request.replyAttributes(&grant, &attributes)
+	if fs.hasDeferredLookup(request.id) { // Expiry does not limit the timeout of a sealed directory.
+		output.SetTimeout(0)
+	}
 	return nil
 }
 
-func (request request) replyAttributes(grant *kernelcache.Grant, attributes *volume.Attributes) {
+func (request request) replyAttributes(grant *kernelcache.Grant, attributes *volume.Attributes) *fuse.AttrOut {
 	output := fusedev.NewOutput[fuse.AttrOut](request.Request)
 	output.Attr = convertAttributes(attributes)
 	output.SetTimeout(grant.AddAttributes(request.NodeId, attributes))
 	request.finishGrant(grant)
+	return output
 }
 
 func (fs *fileSystem) setAttributes(request request) error {

@@ -37,6 +37,8 @@ const (
 	directReadsVariable = "ROAMFS_TEST_DIRECT_READS"
 	// untraceableVariable sets Mount.AllowsUntraceableCallers, as otherNamespaceSetting does.
 	untraceableVariable = "ROAMFS_TEST_UNTRACEABLE"
+	// waitVariable sets Mount.WaitsForHeal.
+	waitVariable = "ROAMFS_TEST_WAIT"
 	// longLeaseVariable makes each lease outlast the test.
 	longLeaseVariable = "ROAMFS_TEST_LONG_LEASE"
 )
@@ -115,6 +117,7 @@ func runDaemon(mountPoint string) error {
 	}
 	mount := &Mount{HasCachedReads: os.Getenv(directReadsVariable) == "", device: device, logger: slog.Default()}
 	mount.AllowsUntraceableCallers = slices.Contains(os.Environ(), otherNamespaceSetting) || os.Getenv(untraceableVariable) != ""
+	mount.WaitsForHeal = os.Getenv(waitVariable) != ""
 	daemon := &Daemon{Device: mount.device, isDelayed: make(chan struct{}, 1), isReleased: make(chan struct{}, 1)}
 	mount.cache = kernelcache.New(daemon, slog.Default())
 	if err := mount.startWatchdog(mountPoint); err != nil {

@@ -41,13 +41,15 @@ func (fs *fileSystem) readFile(request request) error {
 	}
 	var err error
 	if fragment.IsSealed(request.id) {
-		err = handle.ReadVector(uninterruptible, buffer, input.Offset, request.Request)
+		err = fs.repeatRead(request, func() error { return handle.ReadVector(uninterruptible, buffer, input.Offset, request.Request) })
 	} else {
 		fs.cache.EndCallsOfThread(request.id, request.Pid, request.Unique)
 		var length int
 		offset := input.Offset // The request's buffer is reused after the reply.
 		prefetch := func() { _, _, _ = handle.Read(uninterruptible, make([]byte, fusedev.MaxTransferSize), offset) }
-		length, err = fs.cache.FillPages(uninterruptible, request.id, request.Pid, fs.mappings.WrapRead(request.id, handle.Read), prefetch, buffer, input.Offset)
+		wait := readWait{fs: fs, request: request}
+		defer wait.finish()
+		length, err = fs.cache.FillPages(uninterruptible, request.id, request.Pid, fs.mappings.WrapRead(request.id, handle.Read), prefetch, wait.shouldRepeat, buffer, input.Offset)
 		request.TruncateOutput(length)
 		fs.cache.PublishSize(request.id, 0)
 	}

@@ -51,6 +51,8 @@ type fileSystem struct {
 	splitReads  splitReads
 	// hasStrictStat is Mount.HasStrictStat.
 	hasStrictStat bool
+	// waits is nil without Mount.WaitsForHeal.
+	waits *healWaits
 	// checkSquashedAccess is nil without root squash.
 	checkSquashedAccess AccessCheck
 	serveOtherXattr     XattrHandler
@@ -121,6 +123,9 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 		mappings:   writeback.New(pageCache{mount.cache, mount.device}, writeback.DefaultLimits),
 		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(), journals: newJournalChecks(),
 	}
+	if mount.WaitsForHeal {
+		fs.waits = new(healWaits)
+	}
 	fs.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: fs.device.UseOwnMount, GetPath: fs.cache.GetKernelPath})
 	fs.device.SetRetainedEntry(fs.internalNames.directoryName, func(rootPath string) (int, error) { return fs.internalNames.openDirectory(rootPath, unix.O_PATH) })
 	fs.prober, fs.hasStrictStat = newNameProber(fs), mount.HasStrictStat
@@ -155,10 +160,7 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 		fs.cache.RecordCaller(request.getThread())
 	}
 	fs.checkSplitWriteEnd(request)
-	err = fs.serveChecked(request, operation.serve)
-	if volume.GetErrno(err) == syscall.EHOSTUNREACH && fs.isForeignJournalCheck(request) {
-		err = fs.awaitJournalCheck(request, func() error { return fs.serveChecked(request, operation.serve) })
-	}
+	err = fs.serveByPolicy(request, operation.serve)
 	errno := fs.journals.convertReadError(request, err)
 	if errno == syscall.EHOSTUNREACH && fs.internalNames.isRootSearch(request) {
 		return volume.GetErrno(fs.serveRootSearch(request))
@@ -170,6 +172,21 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 		fs.retries.recordRetry(message.Pid, "")
 	}
 	return errno
+}
+
+// serveByPolicy is serveChecked, except that a refused request may wait for the heal.
+func (fs *fileSystem) serveByPolicy(request request, serve func(*fileSystem, request) error) error {
+	attempt := func() error { return fs.serveChecked(request, serve) }
+	if fs.waits != nil {
+		err := fs.serveOrWait(request, attempt)
+		fs.waits.lookups.recordResult(request.Pid, err)
+		return err
+	}
+	err := attempt()
+	if volume.GetErrno(err) == syscall.EHOSTUNREACH && fs.isForeignJournalCheck(request) {
+		return fs.awaitJournalCheck(request, attempt)
+	}
+	return err
 }
 
 func (fs *fileSystem) serveChecked(request request, serve func(*fileSystem, request) error) error {

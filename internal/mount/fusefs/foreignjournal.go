@@ -3,21 +3,16 @@ package fusefs
 import (
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
-	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
 // This mount cannot refuse the removal of superjournal.go if that journal is in another file system. Each error of the stat that precedes
 // it would commit a part of a transaction. So that one call waits for the heal (journal/bug-430-sqlite-super-journal.md).
-
-const healPollInterval = 100 * time.Millisecond
 
 func isJournalName(name string) bool { return strings.HasSuffix(name, "-journal") }
 
@@ -74,15 +69,4 @@ func (fs *fileSystem) awaitJournalCheck(refused request, serve func() error) err
 	})
 	*fusedev.NewOutput[fuse.EntryOut](refused.Request) = fuse.EntryOut{NodeId: nodeID, Attr: fuse.Attr{Ino: nodeID, Mode: syscall.S_IFDIR, Nlink: 2}}
 	return nil
-}
-
-// repeatUntilHeal calls attempt until it is not refused, the caller is being killed or the mount stops. EINTR would be an error too.
-func (request request) repeatUntilHeal(attempt func() error) error {
-	for {
-		err := attempt()
-		if volume.GetErrno(err) != syscall.EHOSTUNREACH || procfs.Thread(request.Pid).ReadStatus().IsKilled() ||
-			clock.SleepFor(request.GetServerContext(), healPollInterval) != nil {
-			return err
-		}
-	}
 }

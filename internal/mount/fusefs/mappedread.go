@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -108,6 +109,10 @@ func (fs *fileSystem) recordEarlierRequest(request request) {
 func (fs *fileSystem) readDirectly(request request, input *fuse.ReadIn, file *openFile, buffer []byte) error {
 	ctx, finishPart := fs.beginReadPart(request, input, file)
 	defer finishPart()
+	return fs.repeatRead(request, func() error { return fs.readPart(ctx, request, input, file, buffer) })
+}
+
+func (fs *fileSystem) readPart(ctx context.Context, request request, input *fuse.ReadIn, file *openFile, buffer []byte) error {
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
 	}

@@ -4,7 +4,7 @@
 // Invariants:
 //   - The kernel checks permissions first. The mount checks reads again, and the owners changes. The kernel caches no writes, except in shared memory mappings.
 //   - Handles bypass the page cache. Those of sealed files do not, nor read-only ones with Mount.HasCachedReads.
-//   - Only a blocking lock request can be interrupted. A mutation always runs to its result.
+//   - Only a blocking lock request and a wait for a heal can be interrupted. A mutation always runs to its result.
 //   - The process uses its own mount only through internalNames, for the names that package lookahead predicts, in its callers' memory,
 //     and through useOwnMount.
 package fusefs
@@ -61,6 +61,10 @@ type Mount struct {
 	// or link count. It is off because sqlite3, git init and rsync stat the ancestors of this site's own files, and then fail in a cut.
 	// Set it where such a time does more harm than those failures (journal/bug-608-pins-in-a-cut.md). It needs CheckStrictStat.
 	HasStrictStat bool
+	// WaitsForHeal, if set before Serve, makes the calls that read an unreachable fragment wait instead of failing. No program can
+	// then take a refusal for a missing file, as Git and SQLite do. It is off because roamfs promises a refusal within 5 s, and a
+	// cut can last for hours. Set it where such programs or jobs without retries run, and can wait (journal/wait-for-heal.md).
+	WaitsForHeal bool
 	// CheckSquashedAccess must be set before Serve if the certificate has root squash.
 	CheckSquashedAccess AccessCheck
 

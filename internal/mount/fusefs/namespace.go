@@ -34,7 +34,7 @@ func (fs *fileSystem) fillInode(name kernelcache.Name, output *fuse.EntryOut, gr
 	nodeID, timeout := grant.AddInode(name.DirectoryNodeID, attributes)
 	fs.cache.RecordDentry(name, nodeID)
 	output.NodeId, output.Attr = nodeID, convertAttributes(attributes)
-	if fs.mayCacheAttributes(attributes) {
+	if fs.mayCacheAttributes(attributes) && !fs.hasDeferredLookup(attributes.ID) {
 		output.SetAttrTimeout(timeout)
 	}
 }

@@ -38,10 +38,11 @@ type fill struct {
 
 // FillPages is read for a READ of thread into the page cache of file. It returns only bytes that a lease
 // covers, because the kernel serves them until they are dropped. It may call read repeatedly. While it waits
-// for a lease that is withheld, it calls prefetch once, on another goroutine.
-func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, read ReadFunc, prefetch func(), buffer []byte, offset uint64) (int, error) {
+// for a lease that is withheld, it calls prefetch once, on another goroutine. After an error for which shouldRepeat, which may be nil, is true,
+// it begins again. The READ stays registered meanwhile, so that no drop waits for its locked pages.
+func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, read ReadFunc, prefetch func(), shouldRepeat func(error) bool, buffer []byte, offset uint64) (int, error) {
 	current := &fill{byteRange: byteRange{offset, offset + uint64(len(buffer))}, wakeup: make(chan struct{}, 1)}
-	wait := cache.beginLeaseWait(file)
+	wait := new(cache.beginLeaseWait(file))
 	wait.fill = current
 	var refusal error
 	hasLease := cache.backend.GetLeaseExpiry(file) != 0
@@ -64,6 +65,10 @@ func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, r
 			if err = wait.waitForLease(ctx, current.wakeup); err == nil {
 				continue
 			}
+		}
+		if err != nil && shouldRepeat != nil && shouldRepeat(err) {
+			wait = &leaseWait{cache: cache, file: file, start: getNow(), onDemand: wait.onDemand, fill: current}
+			continue
 		}
 		if err != nil {
 			cache.updateNode(file, func(node *node) {

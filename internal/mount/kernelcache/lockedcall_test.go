@@ -66,7 +66,7 @@ func TestPageIsNotFilledWhileACallMayStoreAnOutdatedSize(t *testing.T) {
 			read := func(context.Context, []byte, uint64) (int, volume.Attributes, error) {
 				return newSize, file.buildAttributes(), nil
 			}
-			if _, err := file.cache.FillPages(t.Context(), file.id, 0, read, func() {}, make([]byte, 4096), 0); !errors.Is(err, syscall.EINTR) {
+			if _, err := file.cache.FillPages(t.Context(), file.id, 0, read, func() {}, nil, make([]byte, 4096), 0); !errors.Is(err, syscall.EINTR) {
 				t.Errorf("the READ during the call returned %v, expected EINTR", err)
 			}
 			file.kernelSize.Store(repliedSize)

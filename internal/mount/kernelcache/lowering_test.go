@@ -19,7 +19,7 @@ func TestPageThatALookupWillDiscardIsNotFilledForStores(t *testing.T) {
 		file.cache.updateNode(file.id, func(node *node) { node.pages.size.lookups = []*sizeLookup{{size: pageSize}} })
 		_, err := file.cache.FillPages(t.Context(), file.id, 0, func(_ context.Context, buffer []byte, _ uint64) (int, volume.Attributes, error) {
 			return len(buffer), attributes, nil
-		}, func() {}, make([]byte, pageSize), pageSize)
+		}, func() {}, nil, make([]byte, pageSize), pageSize)
 		if errors.Is(err, syscall.EINTR) != mayStore || err != nil && !mayStore {
 			t.Errorf("with MayStore %t the READ returned %v, expected EINTR only with it", mayStore, err)
 		}

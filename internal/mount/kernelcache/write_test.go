@@ -55,7 +55,7 @@ func (file *leasedFile) fillFirstPage(t *testing.T, afterRead func()) int {
 		attributes := file.buildAttributes()
 		afterRead()
 		return int(attributes.Size), attributes, nil
-	}, func() {}, make([]byte, 4096), 0)
+	}, func() {}, nil, make([]byte, 4096), 0)
 	if err != nil {
 		t.Error(err)
 	}
@@ -127,7 +127,7 @@ func TestRepeatedPageFaultIsRefusedWithoutARequestUntilTheFileHasALease(t *testi
 			_, err := file.cache.FillPages(t.Context(), file.id, 1, func(context.Context, []byte, uint64) (int, volume.Attributes, error) {
 				requestCount++
 				return 0, volume.Attributes{}, syscall.EHOSTUNREACH
-			}, func() {}, make([]byte, 4096), 0)
+			}, func() {}, nil, make([]byte, 4096), 0)
 			if !errors.Is(err, syscall.EHOSTUNREACH) {
 				t.Errorf("the READ returned %v, expected EHOSTUNREACH", err)
 			}

@@ -106,10 +106,16 @@ func (status Status) getField(name string) string {
 // IsRunnable reports whether the thread has or waits for a processor.
 func (status Status) IsRunnable() bool { return strings.HasPrefix(status.getField("State"), "R") }
 
-// IsKilled reports whether the thread has a fatal signal, which the kernel turns into SIGKILL.
-func (status Status) IsKilled() bool {
-	pending, _ := strconv.ParseUint(status.getField("SigPnd"), 16, 64) // An empty status has no signal.
-	return pending&(1<<(syscall.SIGKILL-1)) != 0
+// IsEnding reports whether thread is known to have ended, or to have a fatal signal, which the kernel turns into SIGKILL.
+func (thread Thread) IsEnding() bool {
+	status := thread.ReadStatus()
+	if status == "" {
+		return thread != 0 && thread.HasExited()
+	}
+	// A thread that is exiting has taken its own SIGKILL, but not that of its process.
+	threadSignals, _ := strconv.ParseUint(status.getField("SigPnd"), 16, 64) // A missing field has no signal.
+	processSignals, _ := strconv.ParseUint(status.getField("ShdPnd"), 16, 64)
+	return (threadSignals|processSignals)&(1<<(syscall.SIGKILL-1)) != 0 || strings.HasPrefix(status.getField("State"), "Z")
 }
 
 // ParseNumbers returns the numbers in the field name.

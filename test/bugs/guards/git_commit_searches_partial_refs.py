@@ -1,8 +1,11 @@
 """X23, B5: in a cut, `git commit --fixup=:/text` selects the wrong commit, and `git stash list` prints nothing. Both exit with 0.
 
 Each case has a repository at vancouver, of which tokyo owns one path. With --control, there is no cut.
+With --wait, the mounts have --on-unreachable=wait, and the link heals while the commands run.
 """
-from git_common import run_git
+import concurrent.futures
+
+from git_common import IS_WAITING, POLICY_FLAGS, heal_later, run_git
 from guards_common import *
 
 # Each case has the path that tokyo owns, the command, and the text that its output must contain after a success.
@@ -35,10 +38,12 @@ def test_commands(simulation):
     if not IS_CONTROL:
         simulation.run_sim("partition", "vancouver", "tokyo")
         time.sleep(7)
-    for index, (path, command, expected) in enumerate(CASES):
-        result = run_git(f"{root}/{index}", *command.split(), check=False)
-        report_result(result.returncode != 0 and not IS_CONTROL or expected in result.stdout, f"git {command} without {path}",
+        heal_later(simulation)
+    with concurrent.futures.ThreadPoolExecutor(len(CASES)) as executor:
+        results = list(executor.map(lambda index: run_git(f"{root}/{index}", *CASES[index][1].split(), check=False), range(len(CASES))))
+    for (path, command, expected), result in zip(CASES, results):
+        report_result(result.returncode != 0 and not IS_CONTROL and not IS_WAITING or expected in result.stdout, f"git {command} without {path}",
                       (result.returncode, result.stdout[:200], result.stderr), f"an error or {expected!r}")
 
 
-run_test(test_commands, "--sites", "2")
+run_test(test_commands, "--sites", "2", *POLICY_FLAGS)

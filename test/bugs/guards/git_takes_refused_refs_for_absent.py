@@ -2,10 +2,11 @@
 
 Each case has its own repositories at vancouver, of which tokyo owns one path. Commits must work in the cut, and each command after the heal.
 With --container, the mount cannot tell its callers apart. With --control, there is no cut.
+With --wait, the mounts have --on-unreachable=wait, and the link heals while the commands run.
 """
 import concurrent.futures
 
-from git_common import run_git
+from git_common import POLICY_FLAGS, heal_later, run_git
 from guards_common import *
 
 FETCH, PUSH, CLEAN = ("-C", "../clone", "fetch", "--prune"), ("push", "--mirror", "../mirror"), ("clean", "-fd")
@@ -66,7 +67,7 @@ def test_commands(simulation):
     simulation.run_sim("link", "vancouver", "tokyo", "--rtt", "4ms")
     host_root = root = simulation.get_mount_point("vancouver-1")
     if "--container" in sys.argv:
-        root = simulation.start_mount("container", "vancouver", ["--allow-untraceable-callers"], launcher=("unshare", "--fork", "--kill-child=TERM", "--pid"))
+        root = simulation.start_mount("container", "vancouver", ("--allow-untraceable-callers", *POLICY_FLAGS), launcher=("unshare", "--fork", "--kill-child=TERM", "--pid"))
 
     def run_cases(function):
         with concurrent.futures.ThreadPoolExecutor(len(CASES)) as executor:
@@ -81,10 +82,11 @@ def test_commands(simulation):
     if not IS_CONTROL:
         simulation.run_sim("partition", "vancouver", "tokyo")
         time.sleep(7)
+        heal_later(simulation)
     run_cases(run_in_cut)
     simulation.run_sim("heal")
     time.sleep(5)
     run_cases(verify_repositories)
 
 
-run_test(test_commands, "--sites", "2")
+run_test(test_commands, "--sites", "2", *POLICY_FLAGS)

@@ -6,20 +6,22 @@ and deletes the attached database's journal without a rollback. The VFS hook onl
 With --truncate, journals are truncated. With --reverse, the owners are exchanged, so the refused stat is that of the attached database's journal.
 With --local, the database that tokyo would own is on a local disk. That stat then waits, so the link heals after CUT_SECONDS, and other calls must not wait.
 With --timed, the transaction must also end within 5 s for each of its two refusals. With --untraceable, the mount cannot see the caller.
+With --wait, the mounts have --on-unreachable=wait, so the calls of other processes on those paths would wait too.
 Control: both directories are owned by vancouver.
 """
 from sqlite_common import *
 
 JOURNAL_MODE = "truncate" if "--truncate" in sys.argv else "delete"
 CUT_SECONDS = 15
+POLICY_FLAGS = ["--on-unreachable=wait"] if "--wait" in sys.argv else []
 
 
 def check_sqlite(cluster):
-    cluster.start_sites(rtt="40ms")
+    cluster.start_sites(*POLICY_FLAGS, rtt="40ms")
     owners = {"queue": "vancouver", "done": "vancouver" if IS_CONTROL else "tokyo"}
     if "--reverse" in sys.argv:
         owners = dict(zip(owners, reversed(owners.values())))
-    mount = cluster.mount_in_pid_namespace("tokyo") if "--untraceable" in sys.argv else "tokyo-1"
+    mount = cluster.mount_in_pid_namespace("tokyo", *POLICY_FLAGS) if "--untraceable" in sys.argv else "tokyo-1"
     paths = [cluster.get_path(mount, cluster.create_file(name, b"", owner)) for name, owner in owners.items()]
     if "--local" in sys.argv:
         paths["--reverse" not in sys.argv] = f"{cluster.directory}/local.db"
@@ -29,7 +31,7 @@ def check_sqlite(cluster):
     is_cut, start_time = False, 0
 
     def heal_after_other_calls():
-        for path in paths[0], f"{paths[0]}-journal", *super_journals:
+        for path in [] if POLICY_FLAGS else [paths[0], f"{paths[0]}-journal", *super_journals]:
             result = subprocess.run(["timeout", "5", "stat", path], capture_output=True)
             report_result(result.returncode != 124, "exit status of another process's stat", result.returncode, "no timeout")
         cluster.heal_link()
@@ -45,7 +47,7 @@ def check_sqlite(cluster):
             time.sleep(6)
             start_time = time.monotonic()
             super_journals.append(journal_path)
-            if "--local" in sys.argv:
+            if "--local" in sys.argv or POLICY_FLAGS:
                 healer.start()
             if "--reverse" in sys.argv:  # The commit fails before it removes the super-journal, as if the last fsync had been refused.
                 return libc.close(-1)
