@@ -25,6 +25,9 @@ The scan also finds unknown fields. The generated code keeps them, so a mount co
 The first version trusted that both parsers see the same fields. `FuzzDecode` refuted that in 37 s: the generated code reads a packed element past the end of its field,
 and continues from there, so a message could hide anything from the scan. The scan now checks each packed element and each wire type.
 
+**Fuzzing.** Fifteen targets ran for 20 to 390 s each on two or three cores, about 20 minutes in all, and found nothing else. That is little for `FuzzShardReceive`,
+whose 17,000 runs of 400 messages still found new paths at the end. `-fuzzminimizetime 1x` keeps a short run from spending its time on minimising.
+
 **Cost.** `BenchmarkDecodeRead`, three runs each: 412, 475 and 464 ns without the scan, 595, 732 and 627 ns with it. That is once per request of a mount.
 
 **What remains.** A manifest of 48 KiB can decompress to 1.5 GiB in the mount or `fsck` that reads it; nodes never decompress one. A limit on the ratio would
