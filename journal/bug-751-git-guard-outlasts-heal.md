@@ -27,5 +27,6 @@ and a polling process failed another's SQLite transactions. Git failed beside an
 
 **Cost.** Callers outside the PID namespace lose these checks (`guards/git_prunes_after_refusal --container` is now an expected failure of 750), and so do libgit2 and JGit. Such callers need `--allow-untraceable-callers`.
 This bug remains only for smbd, which stands for all programs of one client. An open of `HEAD` or `config` by another program reads one link of `/proc` instead of two files, and its removals read none until Git or smbd was refused.
+In alternating runs on 3 busy cores, an open and close of `config` took 210, 196 and 231 µs before, and 183, 139 and 162 µs after. 15 commits and a `git gc` took 2.5, 2.5 and 4.1 s, and 2.6, 2.5 and 2.8 s.
 
 **Tests:** `TestGitCannotPruneAfterRefusal`, `TestRefusedRefsOfWorkTreeIsNoListing`, `TestRefusalOfUntraceableCallerFailsNoSQLiteRead`.

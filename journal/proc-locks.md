@@ -27,7 +27,7 @@ Before its refusal, the handler read `/proc/PID/cmdline`, which queued behind th
 | `maps`, `pagemap`, buffers | The same | Direct reads and writes | They have pinned their pages before the request. [302](bug-302-read-into-mapping.md) has these users. |
 | `mountinfo` | `namespace_sem` | The check of former mounts; commands | Safe |
 | `cwd` of all processes | The `exec_update_lock` of each | LOOKUP and GETATTR of a moved directory; `watchOwners` | Its holder waits only for write-backs, FLUSH or a page fault, which need no lock of a directory that this caller holds. |
-| `ns/mnt` and `root/PATH` of all processes | The same, and a path walk, which enters this mount if the process has its root in it | `useRoot`, only once the mount point no longer shows the root | **Remains possible:** a CREATE in a directory on that path, after a lazy unmount, while the only other mount point is inside a chroot within the mount. Not reproduced. |
+| `ns/mnt` and `root/PATH` of all processes | The same, and a path walk, which enters this mount if the process has its root in it | `useRoot`, only once the mount point no longer shows the root | **Deadlock** for a CREATE in a directory on that path; from the source, not reproduced. Such paths are now omitted. A page fault's handler makes this scan only on a mount without `open_tree`, which needs `--allow-untraceable-callers`. It can then still wait for a `vfork` child of the faulting process. |
 | `thread-self/fd/N` | The own `exec_update_lock` | Calls on the own mount | Safe: the mount process never calls `execve`. |
 
 ## Options

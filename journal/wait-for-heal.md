@@ -47,4 +47,12 @@ The kernel withdraws the repeated request of a killed thread unless the mount ha
 Without the flag, one test of a nil pointer per request and per reply with attributes. With it and without a fault, one read lock per such reply, and a listing at the open of a directory that another site is changing.
 In a cut, each waiting call makes four attempts a second, and the mount logs each refusal up to its usual limit. With 1,300 waiting threads, the mount used 16% of a core, and all had returned 0.4 s after the heal (one run).
 
+One site, alternating runs on 3 cores of a busy machine. The differences are within the noise.
+
+| Program | `pread` of 4 KiB, µs | Open and close, µs | 15 commits and `git gc`, s |
+|---|---|---|---|
+| Before | 72, 77, 66 | 193, 161, 185 | 2.9, 2.3, 2.4 |
+| `refuse` | 74, 87, 64 | 179, 137, 187 | 2.8, 2.1, 2.4 |
+| `wait` | 70, 65, 63 | 179, 186, 174 | 2.8, 3.3, 2.3 |
+
 **Tests** (Linux 7.3.0-fc-v892): `unreachable_test.go` in `fusefs`, and `test/bugs/run.py wait`, which has the open cases of 750 and 430, and 19 kinds of calls including smbd's. No script runs Git itself on an SMB client.

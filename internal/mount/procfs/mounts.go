@@ -13,7 +13,8 @@ import (
 )
 
 // IterateRootPaths yields the paths at which the root of the file system major:minor is mounted in a visible
-// mount namespace, this process's first. It sends no request to a file system.
+// mount namespace, this process's first. It sends no request to a file system, and omits the paths that lead through this
+// one: a walk of those could wait for a directory's lock that the caller of the present request holds.
 func IterateRootPaths(major, minor int) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		directories, isVisited := []string{"/proc/self"}, map[string]bool{}
@@ -30,12 +31,35 @@ func IterateRootPaths(major, minor int) iter.Seq[string] {
 			isVisited[namespace] = err == nil
 			mounts, _ := mountinfo.GetMountsFromReader(strings.NewReader(string(content)), nil) // The kernel's format is valid.
 			for _, mount := range mounts {
-				if mount.Major == major && mount.Minor == minor && mount.Root == "/" && !yield(path.Join(directory, "root", mount.Mountpoint)) {
+				if mount.Major != major || mount.Minor != minor || mount.Root != "/" {
+					continue
+				}
+				root, err := statRoot(directory)
+				if err != nil || isBelowOwnDevice(mount, mounts, root) {
+					continue
+				}
+				if !yield(path.Join(directory, "root", mount.Mountpoint)) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// statRoot returns the device and the mount of the root directory of the process that has directory in /proc.
+func statRoot(directory string) (root unix.Statx_t, err error) {
+	err = unix.Statx(unix.AT_FDCWD, path.Join(directory, "root"), unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &root)
+	return root, err
+}
+
+// isBelowOwnDevice reports whether the path to mount, one of the mounts of a process with root, has a directory of mount's own file system.
+func isBelowOwnDevice(mount *mountinfo.Info, mounts []*mountinfo.Info, root unix.Statx_t) bool {
+	if mount.Mountpoint != "/" && int(root.Dev_major) == mount.Major && int(root.Dev_minor) == mount.Minor {
+		return true
+	}
+	return slices.ContainsFunc(mounts, func(outer *mountinfo.Info) bool {
+		return outer.Major == mount.Major && outer.Minor == mount.Minor && strings.HasPrefix(mount.Mountpoint, outer.Mountpoint+"/")
+	})
 }
 
 // IsMountDetached reports whether thread is known to have no path to the mount with the ID mountID, because that was unmounted
@@ -46,8 +70,7 @@ func (thread Thread) IsMountDetached(mountID uint64) bool {
 		return false
 	}
 	// After chroot(2) to a directory that is no mount point, mountinfo omits the mount that contains it.
-	var root unix.Statx_t
-	err = unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/root", thread), unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &root)
+	root, err := statRoot(fmt.Sprint("/proc/", thread))
 	if err != nil || root.Mnt_id == mountID {
 		return false
 	}
