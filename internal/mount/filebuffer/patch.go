@@ -1,40 +1,63 @@
 package filebuffer
 
-import (
-	"bytes"
+import "github.com/guhl-pictures/roamfs/internal/base/clock"
 
-	"github.com/guhl-pictures/roamfs/internal/base/clock"
-)
-
-// Patch is the stores of a memory mapping into one range of a file. It is immutable.
-type Patch struct {
-	Offset uint64
-	// The bytes in which After differs from Before were stored. Both have the same length.
-	Before, After []byte
-	// DataVersion is the oldest that the file had when a page of the range was filled, or 0 if that is unknown.
+// PageOrigin is no newer than any page that it describes. The zero value is an unknown origin.
+type PageOrigin struct {
+	// DataVersion is the oldest that the file had when one of the pages was filled.
 	DataVersion uint64
 	// FilledAt precedes that fill.
 	FilledAt clock.Instant
 }
 
-// GetEnd returns the file offset that follows the patch.
-func (patch Patch) GetEnd() uint64 { return patch.Offset + uint64(len(patch.After)) }
+// Patch is a part of the dirty pages of a memory mapping. It is immutable. Its bytes that were not stored
+// are those of the file at its origin, so it is valid only while no other change has replaced them.
+type Patch struct {
+	Offset uint64
+	Data   []byte
+	PageOrigin
+}
 
-// Apply copies the stored bytes into content, which is the part of the file at offset.
-func (patch Patch) Apply(content []byte, offset uint64) {
-	start, end := max(offset, patch.Offset), min(offset+uint64(len(content)), patch.GetEnd())
+// GetRange returns the bytes of the file that the patch replaces.
+func (patch Patch) GetRange() Range {
+	return Range{patch.Offset, patch.Offset + uint64(len(patch.Data))}
+}
+
+// Clip returns the part of the patch within limits, whose Data can be empty.
+func (patch Patch) Clip(limits Range) Patch {
+	start, end := max(limits.Start, patch.Offset), min(limits.End, patch.GetRange().End)
 	if start >= end {
-		return
+		return Patch{Offset: patch.Offset, PageOrigin: patch.PageOrigin}
 	}
-	target, after := content[start-offset:end-offset], patch.After[start-patch.Offset:end-patch.Offset]
-	before := patch.Before[start-patch.Offset : end-patch.Offset]
-	if bytes.Equal(target, before) {
-		copy(target, after)
-		return
+	return Patch{start, patch.Data[start-patch.Offset : end-patch.Offset], patch.PageOrigin}
+}
+
+// Apply copies the patch into content, which is the part of the file at offset.
+func (patch Patch) Apply(content []byte, offset uint64) {
+	part := patch.Clip(Range{offset, offset + uint64(len(content))})
+	if len(part.Data) > 0 {
+		copy(content[part.Offset-offset:], part.Data)
 	}
-	for index, value := range after {
-		if value != before[index] {
-			target[index] = value
+}
+
+// Overlaps reports whether both ranges have a byte in common.
+func (region Range) Overlaps(other Range) bool {
+	return max(region.Start, other.Start) < min(region.End, other.End)
+}
+
+// SubtractRange returns the parts of regions that are outside hole. It does not modify regions.
+func SubtractRange(regions []Range, hole Range) (parts []Range) {
+	for _, region := range regions {
+		if !region.Overlaps(hole) {
+			parts = append(parts, region)
+			continue
+		}
+		if region.Start < hole.Start {
+			parts = append(parts, Range{region.Start, hole.Start})
+		}
+		if hole.End < region.End {
+			parts = append(parts, Range{hole.End, region.End})
 		}
 	}
+	return parts
 }

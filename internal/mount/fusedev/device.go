@@ -134,6 +134,7 @@ func (device *Device) initializeConnection(options Options) error {
 	if err != nil {
 		return fmt.Errorf("answer FUSE_INIT: %w", err)
 	}
+	device.limitDirtyBytes()
 	if options.ReadAheadKiB != 0 {
 		path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", device.major, device.minor)
 		if err := os.WriteFile(path, fmt.Append(nil, options.ReadAheadKiB), 0); err != nil {

@@ -46,6 +46,7 @@ type Handle interface {
 	WriteAtEnd(ctx context.Context, data []byte, size uint64) error
 	Append(ctx context.Context, data []byte) (uint64, error)
 	ApplyPatches(ctx context.Context, listPatches func() []filebuffer.Patch) error
+	IsPatchCurrent(patch filebuffer.Patch, attributes *volume.Attributes) bool
 	ReportLostStores(cause error)
 	RecordRefusedStores()
 	BindTruncation(ctx context.Context) context.Context

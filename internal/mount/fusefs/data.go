@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
@@ -49,7 +50,7 @@ func (fs *fileSystem) readFile(request request) error {
 		prefetch := func() { _, _, _ = handle.Read(uninterruptible, make([]byte, fusedev.MaxTransferSize), offset) }
 		wait := readWait{fs: fs, request: request}
 		defer wait.finish()
-		length, err = fs.cache.FillPages(uninterruptible, request.id, request.Pid, fs.mappings.WrapRead(request.id, handle.Read), prefetch, wait.shouldRepeat, buffer, input.Offset)
+		length, err = fs.cache.FillPages(uninterruptible, request.id, request.Pid, fs.mappings.WrapRead(request.id, handle), prefetch, wait.shouldRepeat, buffer, input.Offset)
 		request.TruncateOutput(length)
 		fs.cache.PublishSize(request.id, 0)
 	}
@@ -90,8 +91,8 @@ func (fs *fileSystem) writeFile(request request, continuation *volume.Continuati
 	handle := fs.getHandle(input.Fh)
 	fusedev.NewOutput[fuse.WriteOut](request.Request).Size = uint32(len(data))
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 { // The kernel writes back pages of a shared mapping.
-		fs.cache.RecordWriteBack(request.id)
-		wait := fs.mappings.QueuePages(request.id, handle, data, input.Offset)
+		origin := fs.cache.RecordWriteBack(request.id)
+		wait := fs.mappings.QueuePages(request.id, handle, filebuffer.Patch{Offset: input.Offset, Data: data, PageOrigin: origin})
 		if request.RecordQueued(); !request.IsAnswered() {
 			wait()
 		}
@@ -118,13 +119,16 @@ func (fs *fileSystem) writeFile(request request, continuation *volume.Continuati
 	write := fs.cache.BeginWrite(request.id, request.Pid, input.Offset, len(data), input.Flags&syscall.O_APPEND != 0)
 	write.NeedsCommit = input.Flags&syscall.O_DSYNC != 0 // It comes from the descriptor or RWF_DSYNC. No FSYNC follows a direct write.
 	write.IsRaiseDelayed = volume.MayContinueWrite(ctx) || write.NeedsCommit
-	offset, err := fs.storeWrite(volume.WithWriteHook(ctx, write), request, input, data, write)
+	trackedWrite := fs.mappings.BeginWrite(request.id)
+	offset, err := fs.storeWrite(volume.WithWriteObserver(volume.WithWriteHook(ctx, write), trackedWrite), request, input, data, write)
 	if err != nil {
 		data = nil
 	} else if write.IsAtMarker {
 		fs.files.getState(input.Fh).lastMarkedAppend.Store(&markedAppend{input.Offset, offset})
 	}
-	if write.Finish(offset, len(data)); err == nil {
+	write.Finish(offset, len(data))
+	trackedWrite.Finish()
+	if err == nil {
 		_ = fs.mappings.WaitForStores(request.id) // Its drops have not waited for these. After a refusal they stay queued.
 	}
 	if write.Call != nil {

@@ -41,6 +41,7 @@ type fileSystem struct {
 	removals       removalRun
 	readingThreads readingThreads
 	mappings       *writeback.Tracker
+	batchWriteBack batchWriteBack
 	internalNames  *internalNames
 	lookahead      *lookahead.Workers
 	prober         *nameProber
@@ -120,7 +121,7 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 		serveOtherXattr:          mount.ServeOtherXattr,
 		allowsUntraceableCallers: mount.AllowsUntraceableCallers, untraceableLogs: rate.Sometimes{Interval: time.Second},
 		retries:    retryTracker{retries: map[uint32]retry{}},
-		mappings:   writeback.New(pageCache{mount.cache, mount.device}, writeback.DefaultLimits),
+		mappings:   writeback.New(pageCache{mount.cache, mount.device}, writeback.DefaultMaxQueuedBytes),
 		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(), journals: newJournalChecks(),
 	}
 	if mount.WaitsForHeal {

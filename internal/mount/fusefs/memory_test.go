@@ -304,6 +304,7 @@ func (file *memoryFile) Write(ctx context.Context, data []byte, offset uint64) e
 		volume.ReportExtension(ctx, uint64(end))
 	}
 	file.writeLocked(data, int(offset), max(len(file.data), int(offset)+len(data)))
+	volume.NotifyWriteObserver(ctx, offset, len(data))
 	return nil
 }
 
@@ -319,6 +320,7 @@ func (file *memoryFile) Append(ctx context.Context, data []byte) (uint64, error)
 	offset := len(file.data)
 	volume.ReportExtension(ctx, uint64(offset+len(data)))
 	file.writeLocked(data, offset, offset+len(data))
+	volume.NotifyWriteObserver(ctx, uint64(offset), len(data))
 	return uint64(offset), nil
 }
 
@@ -327,16 +329,17 @@ func (file *memoryFile) ApplyPatches(_ context.Context, listPatches func() []fil
 	delay := file.backend.contention.StoreDelay
 	file.backend.mutex.Unlock()
 	time.Sleep(delay)
-	patches := listPatches()
 	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
 	file.backend.mutex.Lock()
 	defer file.backend.mutex.Unlock()
-	for _, patch := range patches {
+	for _, patch := range listPatches() {
 		patch.Apply(file.data, 0)
 	}
 	file.version++
 	return nil
 }
+
+func (*memoryFile) IsPatchCurrent(filebuffer.Patch, *volume.Attributes) bool { return true }
 
 func (file *memoryFile) Extend(ctx context.Context, size uint64) error {
 	return file.Write(ctx, nil, size)

@@ -42,6 +42,8 @@ type Backend interface {
 	// UseInode makes the kernel send a LOOKUP that is answered with file if admitReply returns true, and then
 	// calls use. waitForLock takes and releases the lock of the inode, and returns the kernel's size after that.
 	UseInode(file uint64, admitReply func() bool, use func(waitForLock func() (kernelSize uint64, err error))) error
+	// StartWriteBack has the kernel write back the dirty pages of all files, many per request, and drop none. It does not wait.
+	StartWriteBack()
 	// WatchBacklog is that of *fusedev.Device.
 	WatchBacklog() (mayHaveBacklog func() bool)
 }
@@ -70,11 +72,12 @@ func (cache *Cache) extendCover(file uint64, pages *pageState, expiry clock.Inst
 	if expiry.Sub(now) <= expiryMargin || pages.revocationCount > 0 || pages.recallCount > invalidationCount {
 		return false
 	}
-	if pages.userCount > 0 && !cache.armWatchdog(file, pages, max(pages.expiry, expiry)) {
+	usableExpiry := pages.getUsableExpiry(max(pages.expiry, expiry))
+	if usableExpiry.Sub(now) <= expiryMargin || pages.userCount > 0 && !cache.armWatchdog(file, pages, usableExpiry) {
 		return false
 	}
 	pages.expiry = max(pages.expiry, expiry)
-	if checkAt := pages.expiry.Add(-expiryMargin); pages.checkAt == 0 || checkAt < pages.checkAt {
+	if checkAt := usableExpiry.Add(-expiryMargin); pages.checkAt == 0 || checkAt < pages.checkAt {
 		pages.checkAt = checkAt
 		time.AfterFunc(clock.GetTimerDuration(checkAt.Sub(now)), func() { cache.checkLease(file, checkAt) })
 	}

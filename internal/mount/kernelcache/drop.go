@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
@@ -35,6 +36,9 @@ func subtractRanges(whole byteRange, holes []byteRange) (parts []byteRange) {
 // recall. The pages of such a READ are empty, so they are left out and the READ is made to read again. If one
 // arrives too late for that, the blocked notification is left behind and the others are sent anew.
 func (cache *Cache) dropRange(file uint64, dropped byteRange) {
+	if dropped == wholeFile {
+		defer cache.beginWholeDrop(file)()
+	}
 	done := make(chan struct{}, 1)
 	var skipped []*fill
 	for isFirst := true; ; isFirst = false {
@@ -59,6 +63,26 @@ func (cache *Cache) dropRange(file uint64, dropped byteRange) {
 			return
 		case <-time.After(blockedDropInterval):
 		}
+	}
+}
+
+// beginWholeDrop precedes a drop of all pages of file, and finish follows it.
+func (cache *Cache) beginWholeDrop(file uint64) (finish func()) {
+	var dropNumber uint64
+	var isLarge bool
+	cache.updateNode(file, func(node *node) { dropNumber, isLarge = node.pages.origins.beginDrop(), node.pages.hasLargeMapping() })
+	var isFinished atomic.Bool
+	if isLarge {
+		cache.backend.StartWriteBack()
+		go func() {
+			for time.Sleep(batchInterval); !isFinished.Load(); time.Sleep(batchInterval) {
+				cache.backend.StartWriteBack()
+			}
+		}()
+	}
+	return func() {
+		isFinished.Store(true)
+		cache.updateNode(file, func(node *node) { node.pages.origins.finishDrop(dropNumber) })
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -108,6 +110,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 		return 0, errNotCovered
 	}
 	uncover := func() { cache.updateNode(file, func(*node) { current.isCovered = false }) }
+	startedAt := clock.Now()
 	length, attributes, err := read()
 	isShort := uint64(length) < current.end-current.start
 	filled := byteRange{current.start, current.start + uint64(length)}
@@ -147,6 +150,9 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 			pages.version = getDataVersion(&attributes)
 		}
 		pages.version.isBuffered = pages.version.isBuffered || attributes.IsBuffered
+		if pages.storerCount > 0 {
+			pages.origins.recordFill(filebuffer.PageOrigin{DataVersion: attributes.DataVersion, FilledAt: startedAt}, length)
+		}
 		pages.commitFill(current, attributes.Size, thread)
 	})
 	return length, err

@@ -19,6 +19,8 @@ type pageState struct {
 	mayExist bool
 	// version is not newer than any page.
 	version dataVersion
+	// origins describes the pages that were filled since storerCount was last 0. mmap(2) drops the others before they can receive stores.
+	origins originList
 	// userCount counts the open handles through which the kernel may use the pages or its file size.
 	userCount int
 	// writerCount counts those that are open for writing, and storerCount those that can back a writable mapping.
@@ -159,6 +161,9 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 func (pages *pageState) countUser(kind HandleKind, delta int) {
 	if pages.userCount += delta; kind.MayStore {
 		pages.storerCount += delta
+	}
+	if pages.storerCount == 0 {
+		pages.origins.generations = nil
 	}
 	if kind.IsWritable {
 		pages.writerCount += delta

@@ -6,8 +6,10 @@ import (
 	"math"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 )
 
 // The kernel writes no dirty page back before LSEEK, GETATTR or SETATTR, and a written page stays cached.
@@ -20,6 +22,28 @@ func (cache *Cache) MayHaveStores(file uint64) (isPossible bool) {
 
 func (pages *pageState) mayHaveStores() bool { return pages.storerCount > 0 && pages.filledAt != 0 }
 
+// A notification writes back one page per request, and the pages that it has not reached yet stay in use. It must end before the lease
+// does. Above largeMappingLength filled bytes, a drop therefore also has the kernel write back in batches, and a lease that is
+// not renewed counts as earlyRevocationDuration shorter, also for the watchdog, which cannot request batches.
+const (
+	largeMappingLength      = 16 << 20
+	earlyRevocationDuration = time.Second
+	// batchInterval separates the batches of one drop. A thread stores into written pages again until it meets a dropped one.
+	batchInterval = 20 * time.Millisecond
+)
+
+func (pages *pageState) hasLargeMapping() bool {
+	return pages.origins.countFilledBytes() > largeMappingLength
+}
+
+// getUsableExpiry returns the end of the lease with expiry, less the additional time that the dirty pages can need.
+func (pages *pageState) getUsableExpiry(expiry clock.Instant) clock.Instant {
+	if pages.hasLargeMapping() {
+		return expiry.Add(-earlyRevocationDuration)
+	}
+	return expiry
+}
+
 // lacksLeaseForStores reports whether file has had a READ that needs the write lease, and the next one would wait for that lease.
 // It can then wait for a recall, so nothing that a recall waits for may wait for it.
 func (cache *Cache) lacksLeaseForStores(file uint64) bool {
@@ -30,9 +54,13 @@ func (cache *Cache) lacksLeaseForStores(file uint64) bool {
 	return isUsed && !cache.backend.RetainWriteLease(file)
 }
 
-// RecordWriteBack records that pages of file have bytes that are not saved.
-func (cache *Cache) RecordWriteBack(file uint64) {
-	cache.updateNode(file, func(node *node) { node.pages.version.isBuffered = true })
+// RecordWriteBack records that pages of file have bytes that are not saved, and returns their origin. It precedes the reply to their write-back.
+func (cache *Cache) RecordWriteBack(file uint64) (origin filebuffer.PageOrigin) {
+	cache.updateNode(file, func(node *node) {
+		node.pages.version.isBuffered = true
+		origin = node.pages.origins.getOldestOrigin()
+	})
+	return origin
 }
 
 // outdateUnsavedPages makes the next open drop pages whose unsaved bytes may have been discarded, which changes no data version.
@@ -57,8 +85,11 @@ func (cache *Cache) recallFile(file uint64) {
 // IsDropUrgent reports whether a drop of the pages of file must not wait until their stores are applied. That needs the write
 // lease, which waits for a recall and for a write of this mount. Any other drop does wait, so that munmap(2) publishes the stores.
 func (cache *Cache) IsDropUrgent(file uint64) (isUrgent bool) {
-	cache.updateNode(file, func(node *node) { isUrgent = node.pages.recallingCount+node.pages.writeCount > 0 })
-	return isUrgent || cache.backend.GetLeaseExpiry(file).Sub(clock.Now()) <= expiryMargin
+	expiry := cache.backend.GetLeaseExpiry(file)
+	cache.updateNode(file, func(node *node) {
+		isUrgent, expiry = node.pages.recallingCount+node.pages.writeCount > 0, node.pages.getUsableExpiry(expiry)
+	})
+	return isUrgent || expiry.Sub(clock.Now()) <= expiryMargin
 }
 
 // checkWriteLease reports whether current may fill pages now. Those that can receive stores need the write lease.

@@ -323,6 +323,7 @@ func (writer *fileWriter) discardBuffer(cause error) {
 
 // invalidateDiscardedBytes removes them from the kernel. A truncation that waits for the caller can delay that until its reply.
 func (writer *fileWriter) invalidateDiscardedBytes() {
+	writer.recordDiscard()
 	invalidated := make(chan struct{})
 	go func() {
 		defer close(invalidated)

@@ -20,8 +20,9 @@ import (
 // first. See journal/bug-321-stores-after-munmap.md.
 
 var (
-	errStoresOvertaken = fmt.Errorf("another mount has changed the file since the stores' pages were filled: %w", syscall.EIO)
-	errStoresUnlocked  = fmt.Errorf("a lock and the write lease have both ended since the stores' pages were filled: %w", syscall.EIO)
+	errStoresOvertaken     = fmt.Errorf("another mount has changed the file since the stores' pages were filled: %w", syscall.EIO)
+	errPagesHaveLostWrites = fmt.Errorf("unsaved writes were discarded since the stores' pages were filled: %w", syscall.EIO)
+	errStoresUnlocked      = fmt.Errorf("a lock and the write lease have both ended since the stores' pages were filled: %w", syscall.EIO)
 )
 
 // storeLease is the part of a fileWriter that concerns mappings. writeLease.mutex guards all but releaseMutex.
@@ -32,8 +33,8 @@ type storeLease struct {
 	mappedFence, closedFence uint64
 	// Only this mount has changed the file from the data version firstOwnVersion to lastOwnVersion.
 	firstOwnVersion, lastOwnVersion uint64
-	// acquiredAt is when the latest lease was granted.
-	acquiredAt clock.Instant
+	// acquiredAt is when the latest lease was granted, and discardedAt when unsaved writes were last discarded.
+	acquiredAt, discardedAt clock.Instant
 }
 
 // recordAcquisition takes the data version that came with a write lease.
@@ -43,19 +44,26 @@ func (stores *storeLease) recordAcquisition(dataVersion uint64) {
 	}
 }
 
-// checkPatches fails if a fence has let another mount write after the stores of patches, which would then undo that write. It
-// also fails if the fence may have let the next holder of a lock, which this mount released at unlockedAt, read the file without them.
-func (stores *storeLease) checkPatches(patches []filebuffer.Patch, unlockedAt clock.Instant) error {
-	for _, patch := range patches {
-		switch {
-		case patch.DataVersion == 0:
-		case patch.DataVersion < stores.firstOwnVersion:
-			return errStoresOvertaken
-		case patch.FilledAt < min(stores.acquiredAt, unlockedAt):
-			return errStoresUnlocked
-		}
+// checkOrigin fails if a fence has let another mount write after pages of origin were filled, which would undo that write, or if they may have bytes
+// that were discarded. It also fails if the fence may have let the next holder of a lock, which this mount released at unlockedAt, read the file without their stores.
+func (stores *storeLease) checkOrigin(origin filebuffer.PageOrigin, unlockedAt clock.Instant) error {
+	switch {
+	case origin.DataVersion == 0:
+	case origin.DataVersion < stores.firstOwnVersion:
+		return errStoresOvertaken
+	case origin.FilledAt < stores.discardedAt:
+		return errPagesHaveLostWrites
+	case origin.FilledAt < min(stores.acquiredAt, unlockedAt):
+		return errStoresUnlocked
 	}
 	return nil
+}
+
+// recordDiscard follows the discard of unsaved writes, which changes no data version.
+func (writer *fileWriter) recordDiscard() {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.stores.discardedAt = clock.Now()
 }
 
 // RetainWriteLease reports whether this mount has the write lease of file. If so, Config.WriteBackPages precedes its

@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,72 +11,53 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-var (
-	errLeaseChanged    = errors.New("the write lease has changed since the read")
-	errStoresDiscarded = errors.New("discarded stores into a shared mapping")
-)
+var errStoresDiscarded = errors.New("discarded stores into a shared mapping")
 
-// ApplyPatches writes the stores of a memory mapping, and leaves all other bytes and the size as they are.
-// If it fails, it has written nothing. A later loss of the stores is reported as by ReportLostStores.
+// ApplyPatches writes the dirty pages of a memory mapping, up to the end of file. It fails if the file has had a change since their origin
+// that no WriteObserver was told of. If it fails, it has written nothing. A later loss of the stores is reported as by ReportLostStores.
 //
-// It calls listPatches after each acquisition of the write lease, and applies the last result in order. Patches that
+// It calls listPatches once it has the write lease, and applies the result in order, before any further write. Patches that
 // arrive during the wait for a contended lease therefore need no further turn among the file's writers.
 func (handle *Handle) ApplyPatches(ctx context.Context, listPatches func() []filebuffer.Patch) error {
 	writer := handle.volume.getFileWriter(handle.state)
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
-	for {
-		if err := writer.prepareChange(ctx, handle, false); err != nil {
+	var isApplied bool
+	err := writer.changeBuffer(ctx, handle, false, func(base *pb.Inode) error {
+		patches := listPatches()
+		if err := handle.checkStoreLocks(); err != nil {
 			return err
 		}
-		fence, patches := writer.Fence, listPatches()
-		contents, isBuffered, err := handle.readPatchedRanges(ctx, patches)
-		if err != nil {
-			return err
-		}
-		var isApplied bool
-		err = writer.changeBuffer(ctx, handle, false, func(*pb.Inode) error {
-			if !isBuffered || writer.Fence != fence {
-				return errLeaseChanged
-			}
-			if err := cmp.Or(handle.checkStoreLocks(), writer.stores.checkPatches(patches, handle.state.getUnlockTime())); err != nil {
+		for _, patch := range patches {
+			if err := writer.stores.checkOrigin(patch.PageOrigin, handle.state.getUnlockTime()); err != nil {
 				return err
 			}
-			isApplied = true
-			// The whole range is rewritten, because a slice for each run of stored bytes would fragment the file.
-			for index, content := range contents {
-				if len(content) > 0 {
-					writer.writeLocked(content, patches[index].Offset, clock.GetWallTime().UnixNano())
-					writer.lastMappableHandle = handle.state.handleCount.Load()
-				}
+		}
+		isApplied = true
+		wholeFile := filebuffer.Range{End: writer.buffer.GetSize(base)}
+		for _, patch := range patches {
+			part := patch.Clip(wholeFile)
+			if len(part.Data) > 0 {
+				writer.writeLocked(part.Data, part.Offset, clock.GetWallTime().UnixNano())
+				writer.lastMappableHandle = handle.state.handleCount.Load()
 			}
-			return nil
-		})
-		if isApplied { // A failed commit has kept the buffer, or reported its loss.
-			return nil
 		}
-		if !errors.Is(err, errLeaseChanged) {
-			return err
-		}
+		return nil
+	})
+	if isApplied { // A failed commit has kept the buffer, or reported its loss.
+		return nil
 	}
+	return err
 }
 
-// readPatchedRanges returns the range of each patch, up to the end of file, with the stores of that patch and the earlier ones.
-// isBuffered states that all were read under the write lease.
-func (handle *Handle) readPatchedRanges(ctx context.Context, patches []filebuffer.Patch) (contents [][]byte, isBuffered bool, err error) {
-	for index, patch := range patches {
-		content := make([]byte, len(patch.After))
-		current, err := handle.volume.readFile(ctx, handle.state.id, content, patch.Offset, nil, nil)
-		if err != nil || !current.attributes.IsBuffered {
-			return nil, false, err
-		}
-		content = content[:current.length]
-		for _, applied := range patches[:index+1] {
-			applied.Apply(content, patch.Offset)
-		}
-		contents = append(contents, content)
-	}
-	return contents, true, nil
+// IsPatchCurrent reports whether the unapplied patch may be shown on top of a read of handle that has returned attributes.
+func (handle *Handle) IsPatchCurrent(patch filebuffer.Patch, attributes *Attributes) bool {
+	writer := handle.volume.getFileWriter(handle.state)
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	// Without the write lease, no acquisition has shown the changes of other mounts yet.
+	hasUnknownChange := !attributes.IsBuffered && attributes.DataVersion > max(writer.stores.lastOwnVersion, patch.DataVersion)
+	return !hasUnknownChange && writer.stores.checkOrigin(patch.PageOrigin, handle.state.getUnlockTime()) == nil
 }
 
 // ReportLostStores fails, for good, the writes, syncs and closes of each handle of the file that is open for

@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -21,19 +22,19 @@ func TestOverlappingPatchesAreAppliedInOrder(t *testing.T) {
 	_, near, far := startTwoSites(t)
 	ctx, handle := t.Context(), far.createFile(fragment.RootID, "file", []byte("......"))
 	requireErrno(t, handle.ApplyPatches(ctx, buildPatchLister(
-		filebuffer.Patch{Before: []byte("...."), After: []byte("A.BC")},
-		filebuffer.Patch{Offset: 2, Before: []byte("BC.."), After: []byte("BD.E")},
+		filebuffer.Patch{Data: []byte("A.BC")},
+		filebuffer.Patch{Offset: 2, Data: []byte("BD.E")},
 	)), 0)
 	near.requireContent(handle.GetFile(), []byte("A.BD.E"))
 }
 
-func TestPatchChangesOnlyStoredBytesWithinTheFile(t *testing.T) {
+func TestPatchChangesOnlyBytesWithinTheFile(t *testing.T) {
 	_, near, far := startTwoSites(t)
 	ctx, handle := t.Context(), far.createFile(fragment.RootID, "file", []byte("......"))
 	requireErrno(t, handle.Sync(ctx), 0)
 	near.replaceContent(handle.GetFile(), "abcd")
-	requireErrno(t, handle.ApplyPatches(ctx, buildPatchLister(filebuffer.Patch{Offset: 1, Before: []byte("....."), After: []byte("S.T.U")})), 0)
-	requireErrno(t, handle.ApplyPatches(ctx, buildPatchLister(filebuffer.Patch{Offset: 5, Before: []byte("."), After: []byte("V")})), 0)
+	requireErrno(t, handle.ApplyPatches(ctx, buildPatchLister(filebuffer.Patch{Offset: 1, Data: []byte("ScTUV")})), 0)
+	requireErrno(t, handle.ApplyPatches(ctx, buildPatchLister(filebuffer.Patch{Offset: 5, Data: []byte("V")})), 0)
 	near.requireContent(handle.GetFile(), []byte("aScT"))
 }
 
@@ -42,7 +43,7 @@ func TestFencedStoresFailEachHandleThatMayHaveMadeThem(t *testing.T) {
 	ctx, carrier := t.Context(), far.createDirtyFile(cluster, "file", []byte("old"))
 	file := carrier.GetFile()
 	mapper, reader, writer := far.openFile(file, syscall.O_RDWR), far.openFile(file, syscall.O_RDONLY), far.openFile(file, syscall.O_WRONLY)
-	requireErrno(t, carrier.ApplyPatches(ctx, buildPatchLister(filebuffer.Patch{Before: []byte("old"), After: []byte("new")})), 0)
+	requireErrno(t, carrier.ApplyPatches(ctx, buildPatchLister(filebuffer.Patch{Data: []byte("new")})), 0)
 	openedAfterStore := far.openFile(file, syscall.O_RDWR)
 	cluster.GetLink(1, 2).SetDown(true)
 	near.replaceContent(file, "other")
@@ -64,7 +65,7 @@ func TestStoresFailAfterALostLockOfAnotherHandle(t *testing.T) {
 	const exclusive = pb.LockType_LOCK_TYPE_EXCLUSIVE
 	cluster, near, far := startTwoSites(t)
 	ctx, locker := t.Context(), far.createFile(fragment.RootID, "file", []byte("old"))
-	file, store := locker.GetFile(), buildPatchLister(filebuffer.Patch{Before: []byte("old"), After: []byte("bad")})
+	file, store := locker.GetFile(), buildPatchLister(filebuffer.Patch{Data: []byte("bad")})
 	requireErrno(t, errors.Join(locker.Flush(ctx, 0), locker.SetLock(ctx, newByteLock(1, 0, exclusive), false)), 0)
 	mapper := far.openFile(file, syscall.O_RDWR)
 	cluster.SetSiteDown(2, true)
@@ -124,7 +125,7 @@ func TestStoresUnderAFencedLeaseAreAppliedUnlessAnotherMountHasWritten(t *testin
 	for _, name := range []string{"read", "written"} {
 		handles[name] = far.createDirtyFile(cluster, name, []byte("old"))
 		requireErrno(t, handles[name].Sync(ctx), 0)
-		patches[name] = filebuffer.Patch{Before: []byte("o"), After: []byte("S"), DataVersion: far.inspectInode(handles[name].GetFile()).DataVersion}
+		patches[name] = filebuffer.Patch{Data: []byte("S"), PageOrigin: filebuffer.PageOrigin{DataVersion: far.inspectInode(handles[name].GetFile()).DataVersion}}
 		requireErrno(t, errors.Join(handles[name].Write(ctx, []byte("own bytes"), 0), handles[name].Sync(ctx)), 0)
 	}
 	cluster.GetLink(1, 2).SetDown(true)
@@ -138,6 +139,11 @@ func TestStoresUnderAFencedLeaseAreAppliedUnlessAnotherMountHasWritten(t *testin
 			return !errors.Is(err, syscall.EHOSTUNREACH)
 		})
 		requireErrno(t, err, expected)
+		_, attributes, err := handles[name].Read(ctx, make([]byte, 1), 0)
+		requireErrno(t, err, 0)
+		if isCurrent := handles[name].IsPatchCurrent(patches[name], &attributes); isCurrent != (expected == 0) {
+			t.Errorf("IsPatchCurrent of the %s file returned %t, expected %t", name, isCurrent, expected == 0)
+		}
 	}
 	near.requireContent(handles["read"].GetFile(), []byte("Swn bytes"))
 	near.requireContent(handles["written"].GetFile(), []byte("other"))
@@ -151,7 +157,7 @@ func TestStoresUnderAReleasedLockDoNotOutliveAFence(t *testing.T) {
 	ctx, handle := t.Context(), far.createDirtyFile(cluster, "file", []byte("old"))
 	file := handle.GetFile()
 	requireErrno(t, errors.Join(handle.Sync(ctx), handle.SetLock(ctx, newByteLock(1, 0, exclusive), false), far.AcquireWriteLease(ctx, file)), 0)
-	patch := filebuffer.Patch{Before: []byte("o"), After: []byte("S"), FilledAt: clock.Now()}
+	patch := filebuffer.Patch{Data: []byte("S"), PageOrigin: filebuffer.PageOrigin{FilledAt: clock.Now()}}
 	patch.DataVersion = far.inspectInode(file).DataVersion
 	requireErrno(t, handle.SetLock(ctx, newByteLock(1, 0, pb.LockType_LOCK_TYPE_UNLOCK), false), 0)
 	cluster.GetLink(1, 2).SetDown(true)
@@ -185,5 +191,40 @@ func TestSyncReportsLostStoresOfAClosedHandle(t *testing.T) {
 		}
 		requireErrno(t, near.openFile(handle.GetFile(), syscall.O_RDWR).Sync(ctx), syscall.EIO)
 		requireErrno(t, near.openFile(handle.GetFile(), syscall.O_RDWR).Sync(ctx), 0)
+	}
+}
+
+func TestPagesWithDiscardedWritesAreNotApplied(t *testing.T) {
+	_, near, _ := startTwoSites(t)
+	ctx, mapper := t.Context(), near.createFile(fragment.RootID, "file", []byte("old"))
+	requireErrno(t, mapper.Sync(ctx), 0)
+	writingHandle := near.openFile(mapper.GetFile(), syscall.O_WRONLY)
+	requireErrno(t, writingHandle.Write(ctx, []byte("bad"), 0), 0)
+	origin := filebuffer.PageOrigin{DataVersion: near.inspectInode(mapper.GetFile()).DataVersion, FilledAt: clock.Now()}
+	writer := near.getFileWriter(mapper.state)
+	writer.operation.Lock()
+	writer.discardBuffer(syscall.ENOSPC)
+	writer.operation.Unlock()
+	requireErrno(t, writingHandle.reportFailure(), syscall.ENOSPC)
+	requireErrno(t, mapper.ApplyPatches(ctx, buildPatchLister(filebuffer.Patch{Data: []byte("Sad"), PageOrigin: origin})), syscall.EIO)
+	near.requireContent(mapper.GetFile(), []byte("old"))
+}
+
+type rangeRecorder []filebuffer.Range
+
+func (recorder *rangeRecorder) ObserveWrite(written filebuffer.Range) {
+	*recorder = append(*recorder, written)
+}
+
+func TestWriteObserverGetsTheRangeOfEachWriteThatTakesEffect(t *testing.T) {
+	_, near, _ := startTwoSites(t)
+	var actual rangeRecorder
+	ctx, handle := WithWriteObserver(t.Context(), &actual), near.createFile(fragment.RootID, "file", []byte("old"))
+	requireErrno(t, handle.Write(ctx, []byte("a"), 1), 0)
+	requireErrno(t, handle.WriteAtEnd(ctx, []byte("b"), 2), syscall.EAGAIN)
+	_, err := handle.Append(ctx, []byte("cd"))
+	requireErrno(t, err, 0)
+	if expected := (rangeRecorder{{Start: 1, End: 2}, {Start: 3, End: 5}}); !slices.Equal(actual, expected) {
+		t.Errorf("the observer got %v, expected %v", actual, expected)
 	}
 }

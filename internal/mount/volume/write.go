@@ -81,6 +81,7 @@ func (handle *Handle) writeBytes(ctx context.Context, write *writeRequest) error
 			return err
 		}
 		writer.writeLocked(write.data, write.offset, clock.GetWallTime().UnixNano())
+		NotifyWriteObserver(ctx, write.offset, len(write.data))
 		return nil
 	})
 }

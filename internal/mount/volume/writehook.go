@@ -1,6 +1,10 @@
 package volume
 
-import "context"
+import (
+	"context"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+)
 
 // WriteHook is told when a write is about to take effect.
 type WriteHook interface {
@@ -38,5 +42,26 @@ func ReportExtension(ctx context.Context, size uint64) {
 func RunWriteHook(ctx context.Context) {
 	if hook := getWriteHook(ctx); hook != nil {
 		hook.PrepareWrite()
+	}
+}
+
+// WriteObserver is told which bytes a write has replaced under the write lease.
+type WriteObserver interface {
+	// ObserveWrite runs before any read or other change follows the write. It must not call the volume.
+	ObserveWrite(written filebuffer.Range)
+}
+
+type writeObserverKey struct{}
+
+// WithWriteObserver returns a context for one write.
+func WithWriteObserver(ctx context.Context, observer WriteObserver) context.Context {
+	return context.WithValue(ctx, writeObserverKey{}, observer)
+}
+
+// NotifyWriteObserver calls the WriteObserver of ctx, if it has one, for length bytes at offset.
+func NotifyWriteObserver(ctx context.Context, offset uint64, length int) {
+	observer, hasObserver := ctx.Value(writeObserverKey{}).(WriteObserver)
+	if hasObserver {
+		observer.ObserveWrite(filebuffer.Range{Start: offset, End: offset + uint64(length)})
 	}
 }

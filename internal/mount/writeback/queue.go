@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -23,13 +24,27 @@ const (
 )
 
 type queuedPatch struct {
-	filebuffer.Patch
-	// handle is guarded by mappedFile.mutex.
+	pages filebuffer.Patch
+	// parts has the ranges of pages that no later write has replaced. mappedFile.mutex guards it and handle.
+	parts  []filebuffer.Range
 	handle Handle
 	// removed is closed when the patch has been applied or lost.
 	removed chan struct{}
 	// isLastAttempt states that a refusal loses the patch. mappedFile.mutex guards it.
 	isLastAttempt bool
+}
+
+func (queued *queuedPatch) removeRange(written filebuffer.Range) {
+	if queued.pages.GetRange().Overlaps(written) {
+		queued.parts = filebuffer.SubtractRange(queued.parts, written)
+	}
+}
+
+func (queued *queuedPatch) appendParts(patches []filebuffer.Patch) []filebuffer.Patch {
+	for _, part := range queued.parts {
+		patches = append(patches, queued.pages.Clip(part))
+	}
+	return patches
 }
 
 // applyAttempt is one pass over a queue, up to the first refusal.
@@ -39,17 +54,19 @@ type applyAttempt struct {
 	err     error
 }
 
-// QueuePages takes the write-back of data at offset. wait returns when the stores are applied, refused or
-// lost, or as soon as an urgent notification may be waiting for it.
-func (tracker *Tracker) QueuePages(id uint64, handle Handle, data []byte, offset uint64) (wait func()) {
+// QueuePages takes the write-back of pages, whose Data it does not retain. wait returns when the stores are applied,
+// refused or lost, or as soon as an urgent notification may be waiting for it.
+func (tracker *Tracker) QueuePages(id uint64, handle Handle, pages filebuffer.Patch) (wait func()) {
 	file := tracker.findFile(id)
-	patch := file.buildPatch(data, offset)
-	if len(patch.After) == 0 {
-		return func() {}
-	}
-	tracker.queuedBytes.Add(int64(len(patch.After)))
-	queued := &queuedPatch{Patch: patch, handle: handle, removed: make(chan struct{})}
+	pages.Data = bytes.Clone(pages.Data)
+	tracker.queuedBytes.Add(int64(len(pages.Data)))
+	queued := &queuedPatch{pages: pages, parts: []filebuffer.Range{pages.GetRange()}, handle: handle, removed: make(chan struct{})}
 	file.mutex.Lock()
+	for _, write := range file.writes {
+		for _, outdated := range write.outdated {
+			queued.removeRange(outdated)
+		}
+	}
 	file.queue = append(file.queue, queued)
 	attempt := file.startAttemptLocked()
 	file.mutex.Unlock()
@@ -142,9 +159,8 @@ func (file *mappedFile) applyQueue(attempt *applyAttempt) {
 	for len(file.queue) > 0 {
 		handle, batchCount := file.queue[0].handle, 1
 		file.mutex.Unlock()
-		err := handle.ApplyPatches(context.Background(), func() []filebuffer.Patch {
-			batch := file.listBatch()
-			batchCount = len(batch)
+		err := handle.ApplyPatches(context.Background(), func() (batch []filebuffer.Patch) {
+			batch, batchCount = file.listBatch()
 			return batch
 		})
 		file.mutex.Lock()
@@ -157,24 +173,25 @@ func (file *mappedFile) applyQueue(attempt *applyAttempt) {
 		for _, patch := range file.queue[:batchCount] {
 			file.finishPatch(patch, err)
 		}
+		clear(file.queue[:batchCount]) // The array would keep their bytes.
 		file.queue = file.queue[batchCount:]
 	}
 	file.queue = nil
 }
 
-// listBatch returns the first queued patches, at least one. Their handles can differ, since the kernel chooses those arbitrarily.
-func (file *mappedFile) listBatch() (batch []filebuffer.Patch) {
+// listBatch returns the parts of the first patchCount queued patches, at least one. Their handles can differ, since the kernel chooses those arbitrarily.
+func (file *mappedFile) listBatch() (batch []filebuffer.Patch, patchCount int) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	for byteCount := 0; len(batch) < min(len(file.queue), maxBatchCount) && byteCount < maxBatchBytes; {
-		patch := file.queue[len(batch)].Patch
-		batch, byteCount = append(batch, patch), byteCount+len(patch.After)
+	for byteCount := 0; patchCount < min(len(file.queue), maxBatchCount) && byteCount < maxBatchBytes; patchCount++ {
+		queued := file.queue[patchCount]
+		batch, byteCount = queued.appendParts(batch), byteCount+len(queued.pages.Data)
 	}
-	return batch
+	return batch, patchCount
 }
 
 func (file *mappedFile) handleRefusalLocked(cause error) {
-	file.queue = slices.DeleteFunc(slices.Clone(file.queue), func(patch *queuedPatch) bool {
+	file.queue = slices.DeleteFunc(file.queue, func(patch *queuedPatch) bool {
 		if patch.isLastAttempt {
 			file.finishPatch(patch, cause)
 		}
@@ -190,7 +207,7 @@ func (file *mappedFile) finishPatch(patch *queuedPatch, err error) {
 	if err != nil {
 		file.reportLoss(patch.handle, err)
 	}
-	file.tracker.queuedBytes.Add(-int64(len(patch.After)))
+	file.tracker.queuedBytes.Add(-int64(len(patch.pages.Data)))
 	close(patch.removed)
 }
 

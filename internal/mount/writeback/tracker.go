@@ -1,11 +1,12 @@
-// Package writeback turns the dirty pages of shared memory mappings into the bytes that were stored. The
-// kernel writes back whole pages, whose other bytes would revert the writes of other mounts.
+// Package writeback applies the dirty pages of shared memory mappings to their files. The kernel writes back whole pages, whose
+// bytes beside the stores must revert no other write. It keeps nothing for a clean page, so no limit makes it drop one.
 //
 // Invariants:
 //   - Only a file with a handle that is open for reading and writing is tracked. mmap(2) of such a handle
 //     drops the file's pages, so each page that becomes dirty was filled while its file was tracked.
+//   - Beside its stores, a patch has only bytes that the file still has. The range of each write of this mount that its pages
+//     lack is removed from it (writes.go). It has the origin of its pages, and fails as a whole after any other change.
 //   - A write-back holds up no notification that a recall waits for, because the write lease waits for the recall.
-//   - A patch has the data version of its pages, so that it undoes no later write of another mount.
 //   - Stores that the kernel has handed over are visible on this mount, and are applied in order. They stay
 //     queued while the owner is unreachable. Their loss is reported to the handles, never to the kernel,
 //     which would pass the error to the next caller on any descriptor.
@@ -20,6 +21,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
 // Kernel is the page cache of a mount. *kernelcache.Cache and *fusedev.Device document the methods.
@@ -33,32 +35,24 @@ type Kernel interface {
 
 // Handle is an open file. volume.Handle documents the methods.
 type Handle interface {
+	Read(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error)
+	IsPatchCurrent(patch filebuffer.Patch, attributes *volume.Attributes) bool
 	ApplyPatches(ctx context.Context, listPatches func() []filebuffer.Patch) error
 	ReportLostStores(cause error)
 }
 
-// Limits bounds the memory of a Tracker. A limit delays page faults, and discards no store.
-type Limits struct {
-	// PageCount is the number of pages above which the kernel must drop those of a file. It also bounds the
-	// dirty pages, which a recall must write back one at a time before its lease ends.
-	PageCount int
-	// QueuedBytes is the length of the unapplied patches above which their files' page faults wait.
-	QueuedBytes int
-}
-
-// DefaultLimits take about 64 MiB and 256 MiB with pages of 4 KiB.
-var DefaultLimits = Limits{PageCount: 16 << 10, QueuedBytes: 128 << 20}
+// DefaultMaxQueuedBytes is the value of New's maxQueuedBytes for a mount.
+const DefaultMaxQueuedBytes = 128 << 20
 
 // Tracker follows the writable mappings of one mount. It is safe for concurrent use.
 type Tracker struct {
-	kernel Kernel
-	limits Limits
+	kernel         Kernel
+	maxQueuedBytes int
 	// files maps the ID of each tracked file to its *mappedFile. It changes under mutex.
 	files sync.Map
 	mutex sync.Mutex
 	// These are sums over files.
-	pageCount, queuedBytes, filledFileCount atomic.Int64
-	isEvicting                              atomic.Bool
+	queuedBytes, filledFileCount atomic.Int64
 	// announcementMutex orders the changes of filledFileCount with their announcements.
 	announcementMutex sync.Mutex
 }
@@ -73,25 +67,25 @@ type mappedFile struct {
 
 	// mutex guards the rest. It is never held during a request or a notification.
 	mutex sync.Mutex
-	// cleanPages has what the kernel's pages held when they were last clean, by offset. evictedPages
-	// is its previous value while the kernel drops those pages. The contents are immutable.
-	cleanPages, evictedPages map[uint64]cleanPage
+	// writes have taken effect, and have not dropped their pages yet. writeCount is the number of the latest write.
+	writes     []*Write
+	writeCount uint64
 	// handles are those that can take over a patch.
 	handles []Handle
 	// isRemoved states that the file is no longer tracked.
 	isRemoved bool
-	// wasFilled states that a page has been recorded.
+	// wasFilled states that a page has been filled.
 	wasFilled bool
-	// queue has the unapplied patches, oldest first. Its elements are never overwritten.
+	// queue has the unapplied patches, oldest first.
 	queue []*queuedPatch
 	// attempt is not nil while a goroutine runs applyQueue. retryTimer starts one after a refusal.
 	attempt    *applyAttempt
 	retryTimer *time.Timer
 }
 
-// New returns a Tracker with no files.
-func New(kernel Kernel, limits Limits) *Tracker {
-	return &Tracker{kernel: kernel, limits: limits}
+// New returns a Tracker with no files. While the unapplied patches exceed maxQueuedBytes, their files' page faults wait. That discards no store.
+func New(kernel Kernel, maxQueuedBytes int) *Tracker {
+	return &Tracker{kernel: kernel, maxQueuedBytes: maxQueuedBytes}
 }
 
 func (tracker *Tracker) findFile(id uint64) *mappedFile {
@@ -138,8 +132,6 @@ func (tracker *Tracker) RemoveHandle(id uint64, handle Handle) {
 	tracker.kernel.ForgetWriteBacks(id)
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	tracker.pageCount.Add(-int64(len(file.cleanPages)))
-	file.cleanPages = nil
 	if file.isRemoved = true; file.wasFilled {
 		tracker.addFilledFiles(-1)
 	}

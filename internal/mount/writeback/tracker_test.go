@@ -17,14 +17,19 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
-const fileID = 7
+const (
+	fileID   = 7
+	pageSize = 4096
+)
 
 // testFile is a handle of a file in memory, and a kernel that only counts notifications.
 type testFile struct {
 	*Tracker
 	hasNotification atomic.Bool
 	dropCount       atomic.Int32
-	dropDuration    time.Duration
+	// isOvertaken states that another mount has changed the file since each patch, and afterRead follows each read.
+	isOvertaken bool
+	afterRead   func()
 	// leaseGranted blocks ApplyPatches until it is closed.
 	leaseGranted chan struct{}
 	applyCount   atomic.Int32
@@ -34,10 +39,10 @@ type testFile struct {
 	applyErr, loss error
 }
 
-func newTestFile(limits Limits, content []byte) *testFile {
-	file := &testFile{content: content, leaseGranted: make(chan struct{})}
+func newTestFile(maxQueuedBytes int, content []byte) *testFile {
+	file := &testFile{content: content, leaseGranted: make(chan struct{}), afterRead: func() {}}
 	close(file.leaseGranted)
-	file.Tracker = New(file, limits)
+	file.Tracker = New(file, maxQueuedBytes)
 	file.AddHandle(fileID, file)
 	return file
 }
@@ -50,12 +55,14 @@ func (*testFile) AnnounceMappings(bool) {}
 
 func (file *testFile) HasPageNotification(uint64) bool { return file.hasNotification.Load() }
 
-func (file *testFile) DropPages(uint64) {
-	file.dropCount.Add(1)
-	time.Sleep(file.dropDuration)
+func (file *testFile) DropPages(uint64) { file.dropCount.Add(1) }
+
+func (file *testFile) IsPatchCurrent(filebuffer.Patch, *volume.Attributes) bool {
+	return !file.isOvertaken
 }
 
 func (file *testFile) Read(_ context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error) {
+	defer file.afterRead()
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	return copy(buffer, file.content[offset:]), volume.Attributes{}, nil
@@ -64,9 +71,9 @@ func (file *testFile) Read(_ context.Context, buffer []byte, offset uint64) (int
 func (file *testFile) ApplyPatches(_ context.Context, listPatches func() []filebuffer.Patch) error {
 	<-file.leaseGranted
 	file.applyCount.Add(1)
-	patches := listPatches()
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
+	patches := listPatches()
 	if file.applyErr == nil {
 		for _, patch := range patches {
 			patch.Apply(file.content, 0)
@@ -85,15 +92,29 @@ func (file *testFile) setApplyError(err error) {
 
 func (file *testFile) fillPages() []byte {
 	pages := make([]byte, (len(file.content)+pageSize-1)/pageSize*pageSize)
-	length, _, _ := file.WrapRead(fileID, file.Read)(context.Background(), pages, 0)
+	length, _, _ := file.WrapRead(fileID, file)(context.Background(), pages, 0)
 	return pages[:length]
+}
+
+func (file *testFile) writeBack(pages []byte) {
+	file.QueuePages(fileID, file, filebuffer.Patch{Data: pages})()
+}
+
+// applyWrite is a write of this mount up to the drop of its pages.
+func (file *testFile) applyWrite(data []byte, offset int) *Write {
+	write := file.BeginWrite(fileID)
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	copy(file.content[offset:], data)
+	write.ObserveWrite(filebuffer.Range{Start: uint64(offset), End: uint64(offset + len(data))})
+	return write
 }
 
 // storeFirstByte fills the pages, changes one byte and writes them back.
 func (file *testFile) storeFirstByte(value byte) {
 	pages := file.fillPages()
 	pages[0] = value
-	file.QueuePages(fileID, file, pages, 0)()
+	file.writeBack(pages)
 }
 
 func (file *testFile) expectState(t *testing.T, prefix string, loss error) {
@@ -104,29 +125,92 @@ func (file *testFile) expectState(t *testing.T, prefix string, loss error) {
 	}
 }
 
-func TestWriteBackChangesOnlyStoredBytes(t *testing.T) {
+// The model is a page that is filled, stored into and written back in any order with the steps of several writes.
+func TestWriteBackRevertsNoWriteAndLosesNoStore(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		file := newTestFile(DefaultLimits, make([]byte, rapid.IntRange(1, 3*pageSize).Draw(t, "size")))
-		pages, expected := file.fillPages(), bytes.Clone(file.content)
-		for round := range rapid.ByteRange(1, 5).Draw(t, "roundCount") {
-			for _, offset := range rapid.SliceOfDistinct(rapid.IntRange(0, len(pages)-1), rapid.ID).Draw(t, "offsets") {
-				if expected[offset] = round + 1; rapid.Bool().Draw(t, "isStore") {
-					pages[offset] = round + 1
-				} else {
-					file.content[offset] = round + 1
-				}
+		const size = 8
+		file := newTestFile(DefaultMaxQueuedBytes, make([]byte, size))
+		file.hasNotification.Store(true)
+		file.leaseGranted = make(chan struct{})
+		var page []byte // It is nil while the kernel has none.
+		var writes []*Write
+		var lastValue byte
+		// isOutdated marks the bytes whose write the page lacks. That write has not returned, so it can follow a store into them.
+		expected, isOutdated := make([]byte, size), make([]bool, size)
+		dropPage := func() {
+			if page != nil {
+				file.writeBack(page)
 			}
-			file.QueuePages(fileID, file, pages, 0)()
-			if !bytes.Equal(file.content, expected) || file.loss != nil {
-				t.Fatalf("round %d left other bytes than expected, with the loss %v", round, file.loss)
-			}
+			page = nil
 		}
+		t.Repeat(map[string]func(*rapid.T){
+			"store": func(t *rapid.T) {
+				if page == nil {
+					page = file.fillPages()
+					clear(isOutdated)
+					if !bytes.Equal(page, expected) {
+						t.Fatalf("a new page has %v, expected %v", page, expected)
+					}
+				}
+				offset := rapid.IntRange(0, size-1).Draw(t, "offset")
+				lastValue++
+				page[offset] = lastValue
+				if !isOutdated[offset] {
+					expected[offset] = lastValue
+				}
+			},
+			"write": func(t *rapid.T) {
+				offset := rapid.IntRange(0, size-1).Draw(t, "offset")
+				lastValue++
+				data := bytes.Repeat([]byte{lastValue}, rapid.IntRange(1, size-offset).Draw(t, "length"))
+				writes = append(writes, file.applyWrite(data, offset))
+				for index := range data {
+					expected[offset+index], isOutdated[offset+index] = lastValue, true
+				}
+			},
+			"finishWrite": func(t *rapid.T) {
+				if len(writes) == 0 {
+					t.Skip("no write is in progress")
+				}
+				dropPage()
+				writes[0].Finish()
+				writes = writes[1:]
+			},
+			"drop": func(*rapid.T) { dropPage() },
+		})
+		dropPage()
+		close(file.leaseGranted)
+		if err := file.WaitForStores(fileID); err != nil || !bytes.Equal(file.content, expected) {
+			t.Fatalf("the file has %v (error %v), expected %v", file.content, err, expected)
+		}
+	})
+}
+
+func TestFillThatAWriteOvertakesIsRepeated(t *testing.T) {
+	file := newTestFile(DefaultMaxQueuedBytes, []byte("...."))
+	file.afterRead = sync.OnceFunc(func() { file.applyWrite([]byte("WW"), 0) })
+	file.storeFirstByte('S')
+	if err := file.WaitForStores(fileID); err != nil || string(file.content) != "SW.." {
+		t.Errorf("the file has %q (error %v), expected the store on top of the write", file.content, err)
+	}
+}
+
+func TestOvertakenPatchHidesNoWriteOfAnotherMount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := newTestFile(DefaultMaxQueuedBytes, []byte("...."))
+		file.setApplyError(syscall.EHOSTUNREACH)
+		file.storeFirstByte('S')
+		file.content[1], file.isOvertaken = 'W', true
+		if pages := file.fillPages(); string(pages) != ".W.." {
+			t.Errorf("a new page has %q, expected only the other mount's write", pages)
+		}
+		file.RemoveHandle(fileID, file)
 	})
 }
 
 func TestWriteBackDoesNotBlockANotification(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		file := newTestFile(DefaultLimits, []byte("...."))
+		file := newTestFile(DefaultMaxQueuedBytes, []byte("...."))
 		file.leaseGranted = make(chan struct{})
 		time.AfterFunc(time.Second, func() { file.hasNotification.Store(true) })
 		start := time.Now()
@@ -134,7 +218,7 @@ func TestWriteBackDoesNotBlockANotification(t *testing.T) {
 		if duration := time.Since(start); duration < time.Second || duration > time.Second+notificationPollInterval {
 			t.Errorf("the write-back took %v, expected it to end with the notification after 1s", duration)
 		}
-		file.content[1] = 'W'
+		file.applyWrite([]byte("W"), 1).Finish()
 		if pages := file.fillPages(); string(pages) != "SW.." {
 			t.Errorf("a new page has %q, expected the queued store and the other write", pages)
 		}
@@ -145,7 +229,7 @@ func TestWriteBackDoesNotBlockANotification(t *testing.T) {
 
 func TestStoresThatWaitForTheLeaseShareItsAcquisition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		file := newTestFile(DefaultLimits, []byte("old"))
+		file := newTestFile(DefaultMaxQueuedBytes, []byte("old"))
 		file.leaseGranted = make(chan struct{})
 		file.hasNotification.Store(true)
 		for index := range byte(maxBatchCount + 1) {
@@ -162,7 +246,7 @@ func TestStoresThatWaitForTheLeaseShareItsAcquisition(t *testing.T) {
 
 func TestRefusedStoresAreRetriedUntilTheirHandleEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		file := newTestFile(DefaultLimits, []byte("...."))
+		file := newTestFile(DefaultMaxQueuedBytes, []byte("...."))
 		file.setApplyError(syscall.EHOSTUNREACH)
 		file.storeFirstByte('S')
 		if err := file.WaitForStores(fileID); !errors.Is(err, syscall.EHOSTUNREACH) {
@@ -176,15 +260,15 @@ func TestRefusedStoresAreRetriedUntilTheirHandleEnds(t *testing.T) {
 		file.storeFirstByte('T')
 		file.RemoveHandle(fileID, file)
 		file.expectState(t, "S...", syscall.EHOSTUNREACH)
-		if pageCount, queuedBytes := file.pageCount.Load(), file.queuedBytes.Load(); pageCount != 0 || queuedBytes != 0 {
-			t.Errorf("%d pages and %d queued bytes remain, expected none", pageCount, queuedBytes)
+		if queuedBytes := file.queuedBytes.Load(); queuedBytes != 0 {
+			t.Errorf("%d queued bytes remain, expected none", queuedBytes)
 		}
 	})
 }
 
 func TestRefusedStoresPassToAnotherHandle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		file := newTestFile(DefaultLimits, []byte("...."))
+		file := newTestFile(DefaultMaxQueuedBytes, []byte("...."))
 		file.AddHandle(fileID, &struct{ *testFile }{file})
 		file.setApplyError(syscall.EHOSTUNREACH)
 		file.storeFirstByte('S')
@@ -197,7 +281,7 @@ func TestRefusedStoresPassToAnotherHandle(t *testing.T) {
 
 func TestLostStoresAreReportedAndLeaveThePageCache(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		file := newTestFile(DefaultLimits, []byte("...."))
+		file := newTestFile(DefaultMaxQueuedBytes, []byte("...."))
 		file.setApplyError(syscall.ENOSPC)
 		file.storeFirstByte('S')
 		file.expectState(t, "....", syscall.ENOSPC)
@@ -209,7 +293,7 @@ func TestLostStoresAreReportedAndLeaveThePageCache(t *testing.T) {
 
 func TestStoresAboveTheQueueLimitDelayReadsAndSurviveACut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		file := newTestFile(Limits{PageCount: 1}, []byte("...."))
+		file := newTestFile(0, []byte("...."))
 		file.setApplyError(syscall.EHOSTUNREACH)
 		file.storeFirstByte('S')
 		start := time.Now()
@@ -222,30 +306,21 @@ func TestStoresAboveTheQueueLimitDelayReadsAndSurviveACut(t *testing.T) {
 	})
 }
 
-func TestStoreIntoAPageAboveTheLimitSurvivesAnotherMountsWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		file := newTestFile(Limits{PageCount: 1, QueuedBytes: 100}, bytes.Repeat([]byte("."), pageSize+1))
-		file.dropDuration = time.Millisecond
-		pages := file.fillPages()
-		synctest.Wait()
-		pages[0], file.content[1] = 'S', 'W'
-		file.QueuePages(fileID, file, pages[:pageSize], 0)()
-		file.expectState(t, "SW..", nil)
-		time.Sleep(file.dropDuration)
+func TestCleanPagesTakeNoMemoryAndAreNeverDropped(t *testing.T) {
+	file := newTestFile(DefaultMaxQueuedBytes, nil)
+	file.content = bytes.Repeat([]byte("."), 1<<20)
+	buffer := make([]byte, pageSize)
+	_, _, _ = file.WrapRead(fileID+1, file)(t.Context(), buffer, 0)
+	if file.MayHaveMappings() {
+		t.Error("a file without a writable handle counts as mapped")
+	}
+	read, offset := file.WrapRead(fileID, file), uint64(0)
+	allocationCount := testing.AllocsPerRun(len(file.content)/pageSize-1, func() {
+		_, _, _ = read(t.Context(), buffer, offset)
+		offset += pageSize
 	})
-}
-
-func TestMemoryIsBoundedAndUsedOnlyForWritableFiles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		file := newTestFile(Limits{PageCount: 4}, make([]byte, 5*pageSize))
-		_, _, _ = file.WrapRead(fileID+1, file.Read)(t.Context(), make([]byte, pageSize), 0)
-		if count := file.pageCount.Load(); count != 0 || file.MayHaveMappings() {
-			t.Errorf("a file without a writable handle has %d copies or counts as mapped, expected neither", count)
-		}
-		file.fillPages()
-		synctest.Wait()
-		if pageCount, dropCount := file.pageCount.Load(), file.dropCount.Load(); pageCount != 0 || dropCount != 1 || !file.MayHaveMappings() {
-			t.Errorf("got %d copies and %d drops, expected 0 and 1 of a file that counts as mapped", pageCount, dropCount)
-		}
-	})
+	// The attributes are the one allocation, and are not kept.
+	if dropCount := file.dropCount.Load(); allocationCount > 1 || dropCount != 0 || !file.MayHaveMappings() {
+		t.Errorf("got %v allocations per page and %d drops, expected at most 1 and 0 of a file that counts as mapped", allocationCount, dropCount)
+	}
 }

@@ -1,0 +1,63 @@
+package fusefs
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+func countCachedPages(t *testing.T, mapping []byte) (pageCount int) {
+	states := make([]byte, len(mapping)/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&states[0])))
+	if errno != 0 {
+		t.Fatalf("mincore: %v", errno)
+	}
+	return len(states) - bytes.Count(states, []byte{0})
+}
+
+// A direct read of another file system pins the pages of its destination, and loses its bytes if they are dropped.
+func TestLargeMappingKeepsItsPages(t *testing.T) {
+	const length = 80 << 20
+	mount := startMount(t, longLeaseVariable+"=1")
+	mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Size: length})
+	mapping := mount.mapForStores(mount.openFile("file", os.O_RDWR), length)
+	checkError(t, unix.Madvise(mapping, unix.MADV_POPULATE_READ))
+	if actual, expected := countCachedPages(t, mapping), length/os.Getpagesize(); actual != expected {
+		t.Errorf("%d pages are cached, expected all %d", actual, expected)
+	}
+}
+
+func (daemon *Daemon) StartWriteBack(_ bool, _ *bool) error {
+	cacheBackend{fs: daemon.fs}.StartWriteBack()
+	return nil
+}
+
+func (daemon *Daemon) ReadFirstByte(name string, value *byte) error {
+	entry, err := daemon.backend.Lookup(uninterruptible, fragment.RootID, name)
+	daemon.backend.mutex.Lock()
+	defer daemon.backend.mutex.Unlock()
+	*value = daemon.backend.files[entry.Attributes.ID].data[0]
+	return err
+}
+
+func TestBatchWriteBackSavesStoresAndDropsNoPage(t *testing.T) {
+	mount := startMount(t)
+	mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Size: os.Getpagesize()})
+	mapping := mount.mapForStores(mount.openFile("file", os.O_RDWR), os.Getpagesize())
+	checkError(t, unix.Madvise(mapping, unix.MADV_POPULATE_WRITE))
+	mapping[0] = 'S'
+	mount.callDaemon("StartWriteBack", true)
+	var value byte
+	for deadline := time.Now().Add(hangTimeout); value != 'S' && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		checkError(t, mount.client.Call("Daemon.ReadFirstByte", "file", &value))
+	}
+	if pageCount := countCachedPages(t, mapping); value != 'S' || pageCount != 1 {
+		t.Errorf("the file begins with %q and has %d cached pages, expected the store and 1", value, pageCount)
+	}
+}
