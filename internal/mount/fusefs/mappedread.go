@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
-	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 // The kernel pins the destination pages of a direct READ, and fills them at the reply. If they are those of a shared
@@ -24,8 +22,6 @@ import (
 // write-back precedes its drop (journal/bug-302-read-into-mapping.md).
 
 const (
-	// maxCopyAttempts limits the copies of one segment.
-	maxCopyAttempts = 1000
 	// maxSegmentCount is IOV_MAX.
 	maxSegmentCount = 1024
 	// maxReadingThreadCount bounds readingThreads, and maxEarlierRequestCount the requests that each element remembers.
@@ -35,10 +31,7 @@ const (
 	executionFlag = 0x20
 )
 
-var (
-	errCopyDropped            = fmt.Errorf("the destination pages of a read were dropped after each of %d copies: %w", maxCopyAttempts, syscall.EIO)
-	errDestinationWrittenBack = fmt.Errorf("a shared mapping that may be the destination of a read was written back during it: %w", syscall.EINTR)
-)
+var errDestinationWrittenBack = fmt.Errorf("a shared mapping that may be the destination of a read was written back during it: %w", syscall.EINTR)
 
 // readingThread orders the READ requests of one thread. Nothing in a request says whether it is asynchronous, so one of those can
 // match a later call of its thread. That call must not return while such a request writes into its buffer.
@@ -125,20 +118,21 @@ func (fs *fileSystem) readPart(ctx context.Context, request request, input *fuse
 		return file.handle.ReadVector(ctx, buffer, offset, directReply{fs.cache, request})
 	}
 	thread := table.getThread(getReaderKey(request, input, input.Offset))
-	earlierRequest, destination := max(thread.addRequest(request.Unique), file.openRequest), fs.findDestination(request, input)
-	if destination != nil {
+	earlierRequest, destination := max(thread.addRequest(request.Unique), file.openRequest), fs.inspectDestination(request, *input)
+	var space *procfs.AddressSpace // It stays nil unless the destination is written.
+	if destination.segments != nil {
 		thread.mutex.Lock()
 		defer thread.mutex.Unlock()
 		// The call's own request follows the asynchronous ones. Without a later one, the call that is read now has not been answered.
 		switch thread.latestRequest = max(thread.latestRequest, request.Unique); {
 		case thread.latestRequest != request.Unique:
-			destination = nil
-		case procfs.Thread(request.Pid).IsPrivateMemory(destination):
+		case destination.isPrivate:
 			return file.handle.ReadVector(ctx, buffer, offset, directReply{fs.cache, request})
 		default:
 			table.copyCount.Add(1)
 			defer table.copyCount.Add(-1)
-			destination = fs.findDestination(request, input)
+			space = fs.openDestination(request, *input, destination.segments)
+			defer space.Close()
 		}
 	}
 	length, _, err := file.handle.Read(ctx, buffer, offset)
@@ -147,8 +141,8 @@ func (fs *fileSystem) readPart(ctx context.Context, request request, input *fuse
 	case err != nil || length == 0:
 		request.TruncateOutput(0)
 		return err
-	case destination != nil && fs.copyToCaller(request, buffer[:length], destination) == nil,
-		destination == nil && input.Flags&executionFlag != 0, !fs.mappings.MayHaveMappings():
+	case space != nil && fs.copyToCaller(space, buffer[:length], destination.segments) == nil,
+		space == nil && input.Flags&executionFlag != 0, !fs.mappings.MayHaveMappings():
 		request.WriteVector([][]byte{buffer[:length]})
 		return nil
 	default:
@@ -156,91 +150,18 @@ func (fs *fileSystem) readPart(ctx context.Context, request request, input *fuse
 	}
 }
 
-// findReadCall returns the thread's present call, if that reads the file of input from its offset or an earlier one, and the flags of its descriptor.
-func (fs *fileSystem) findReadCall(request request, input *fuse.ReadIn) (read transfer, flags uint32, isFound bool) {
-	thread := procfs.Thread(request.Pid)
-	call, err := thread.ReadSystemCall()
-	read, isTransfer := parseTransfer(call)
-	if err != nil || !isTransfer || read.isWrite || !fs.isDescriptorOf(request, read.descriptor) {
-		return read, 0, false
-	}
-	flags, err = read.resolvePosition(thread)
-	return read, flags, err == nil && input.Offset >= read.offset
-}
-
-// findDestination returns the part of the buffers of the thread's present call that corresponds to input, or nil.
-func (fs *fileSystem) findDestination(request request, input *fuse.ReadIn) []procfs.Segment {
-	// A call through the page cache does not wait for readingThread.mutex, and pins no destination.
-	read, flags, isFound := fs.findReadCall(request, input)
-	if !isFound || fragment.IsSealed(request.id) || fs.readPolicy != cacheNever && isReadOnly(flags) {
-		return nil
-	}
-	return sliceSegments(fs.listSegments(procfs.Thread(request.Pid), read), input.Offset-read.offset, uint64(input.Size))
-}
-
-// sliceSegments returns length bytes of segments after the first skippedLength, or nil if there are fewer.
-func sliceSegments(segments []procfs.Segment, skippedLength, length uint64) (parts []procfs.Segment) {
-	for _, segment := range segments {
-		start := min(skippedLength, segment.Length)
-		if partLength := min(segment.Length-start, length); partLength > 0 {
-			parts, length = append(parts, procfs.Segment{Address: segment.Address + start, Length: partLength}), length-partLength
-		}
-		skippedLength -= start
-	}
-	if length > 0 {
-		return nil
-	}
-	return parts
-}
-
-// copyToCaller fails for memory that the kernel can fill but this process cannot read, such as a mapping without PROT_READ.
-func (fs *fileSystem) copyToCaller(request request, data []byte, destination []procfs.Segment) error {
-	return fs.device.UseOwnMount(func(string) error {
-		remaining := data
-		for _, segment := range sliceSegments(destination, 0, uint64(len(data))) {
-			if err := copyVerified(procfs.Thread(request.Pid), segment.Address, remaining[:segment.Length]); err != nil {
-				return err
-			}
-			remaining = remaining[segment.Length:]
-		}
-		return nil
-	})
-}
-
-// replyUnlessWrittenBack replies with data if no file that the caller may have mapped was written back since earlierRequest.
+// replyUnlessWrittenBack replies with data if no file that may be its destination was written back since earlierRequest.
 func (fs *fileSystem) replyUnlessWrittenBack(request request, data []byte, earlierRequest uint64) error {
 	if request.WriteUnlessWrittenBack(data, earlierRequest, func(uint64) bool { return true }) {
 		return nil
 	}
-	mapped, err := procfs.Thread(request.Pid).ListWritableMappings(fs.device.GetNumber())
-	if err == nil && request.WriteUnlessWrittenBack(data, earlierRequest, func(id uint64) bool { return slices.Contains(mapped, id) }) {
+	switch files := inspectCaller(request, fs.listDestinationFiles); {
+	case !files.isKnown:
+	case len(files.inodes) == 0:
+		request.WriteVector([][]byte{data})
+		return nil
+	case request.WriteUnlessWrittenBack(data, earlierRequest, func(id uint64) bool { return slices.Contains(files.inodes, id) }):
 		return nil
 	}
 	return errDestinationWrittenBack
-}
-
-// copyVerified returns once each byte of data has been read back from thread's memory. It is then in a page of the
-// mapped file, which the kernel writes back before it drops it.
-func copyVerified(thread procfs.Thread, address uint64, data []byte) error {
-	actual := make([]byte, len(data))
-	for range maxCopyAttempts {
-		if err := thread.WriteMemory(address, data); err != nil {
-			return fmt.Errorf("write %d bytes at address %#x of thread %d: %w", len(data), address, thread, err)
-		}
-		if err := thread.ReadMemory(address, actual); err != nil {
-			return fmt.Errorf("read %d bytes at address %#x of thread %d: %w", len(data), address, thread, err)
-		}
-		if bytes.Equal(actual, data) {
-			return nil
-		}
-		start, end := 0, len(data)
-		for actual[start] == data[start] {
-			start++
-		}
-		for actual[end-1] == data[end-1] {
-			end--
-		}
-		address, data, actual = address+uint64(start), data[start:end], actual[start:end]
-	}
-	return errCopyDropped
 }

@@ -72,14 +72,27 @@ func (fs *fileSystem) beginReadPart(request request, input *fuse.ReadIn, file *o
 		current.part.Previous = &previous.part
 	}
 	current.part.GetCallProgress = func() (uint64, bool) {
-		read, _, isFound := fs.findReadCall(request, input)
-		progress := input.Offset - read.offset
-		return progress, isFound && sliceSegments(fs.listSegments(procfs.Thread(request.Pid), read), progress, uint64(input.Size)) != nil
+		progress := fs.inspectCallProgress(request, *input)
+		return progress.length, progress.isKnown
 	}
 	return volume.WithReadPart(uninterruptible, &current.part), func() {
 		current.part.Previous, current.part.GetCallProgress = nil, nil
 		close(current.finished)
 	}
+}
+
+// callProgress is the length of the parts of a call that precede a READ.
+type callProgress struct {
+	length  uint64
+	isKnown bool
+}
+
+func (fs *fileSystem) inspectCallProgress(original request, input fuse.ReadIn) callProgress {
+	return inspectCaller(original, func(header request) callProgress {
+		read, _, isFound := fs.findReadCall(header, &input)
+		length := input.Offset - read.offset
+		return callProgress{length, isFound && sliceSegments(fs.listSegments(procfs.Thread(header.Pid), read), length, uint64(input.Size)) != nil}
+	})
 }
 
 // endSplitRead takes a request that changes a file, and so shows that its thread has sent all parts of its earlier reads.

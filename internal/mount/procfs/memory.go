@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -15,24 +14,16 @@ import (
 // Segment is a range of a thread's memory. It has the layout of struct iovec on a 64-bit machine.
 type Segment struct{ Address, Length uint64 }
 
-// ReadMemory fills buffer from address. A page fault that it takes can send a request to any mount.
+// ReadMemory fills buffer from address. It takes the thread's mmap_lock, and a page fault that it takes can send a request to any
+// mount. So the caller must hold nothing that the READ of a page or a write-back waits for (journal/caller-memory.md).
 func (thread Thread) ReadMemory(address uint64, buffer []byte) error {
-	return thread.copyMemory(unix.ProcessVMReadv, address, buffer)
-}
-
-// WriteMemory is the inverse of ReadMemory.
-func (thread Thread) WriteMemory(address uint64, data []byte) error {
-	return thread.copyMemory(unix.ProcessVMWritev, address, data)
-}
-
-func (thread Thread) copyMemory(transfer func(int, []unix.Iovec, []unix.RemoteIovec, uint) (int, error), address uint64, data []byte) error {
-	if len(data) == 0 {
+	if len(buffer) == 0 {
 		return nil
 	}
-	local := unix.Iovec{Base: &data[0]}
-	local.SetLen(len(data))
-	length, err := transfer(int(thread), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(data)}}, 0)
-	if err == nil && length < len(data) {
+	local := unix.Iovec{Base: &buffer[0]}
+	local.SetLen(len(buffer))
+	length, err := unix.ProcessVMReadv(int(thread), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(buffer)}}, 0)
+	if err == nil && length < len(buffer) {
 		return syscall.EFAULT
 	}
 	return err
@@ -72,21 +63,32 @@ func (thread Thread) IsPrivateMemory(segments []Segment) bool {
 	return true
 }
 
-// ListWritableMappings returns the inode numbers of the files on the device major:minor that thread has mapped shared and writable.
-func (thread Thread) ListWritableMappings(major, minor int) (inodes []uint64, err error) {
-	const permissionsIndex, deviceIndex, inodeIndex = 1, 3, 4
+// SharedMapping is a writable shared mapping.
+type SharedMapping struct {
+	Segment
+	Major, Minor int
+	Inode        uint64
+	// IsRing states that it is the ring of an AIO context or of io_uring.
+	IsRing bool
+}
+
+// ListSharedMappings returns the writable shared mappings of thread, in the order of their addresses.
+func (thread Thread) ListSharedMappings() (mappings []SharedMapping, err error) {
 	content, err := thread.ReadFile("maps")
-	device := fmt.Sprintf("%02x:%02x", major, minor)
 	for line := range strings.Lines(content) {
-		fields := strings.Fields(line)
-		if len(fields) <= inodeIndex || fields[deviceIndex] != device || !strings.Contains(fields[permissionsIndex], "w") || !strings.HasSuffix(fields[permissionsIndex], "s") {
+		_, permissions, _ := strings.Cut(line, " ")
+		if len(permissions) < len("rwxs") || permissions[1] != 'w' || permissions[3] != 's' {
 			continue
 		}
-		inode, err := strconv.ParseUint(fields[inodeIndex], 10, 64)
+		var mapping SharedMapping
+		var end, fileOffset uint64
+		_, err := fmt.Sscanf(line, "%x-%x %s %x %x:%x %d", &mapping.Address, &end, &permissions, &fileOffset, &mapping.Major, &mapping.Minor, &mapping.Inode)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("parse the mapping %q of thread %d: %w", line, thread, err)
 		}
-		inodes = append(inodes, inode)
+		mapping.Length = end - mapping.Address
+		mapping.IsRing = strings.HasSuffix(line, " /[aio] (deleted)\n") || strings.HasSuffix(line, ":[io_uring]\n")
+		mappings = append(mappings, mapping)
 	}
-	return inodes, err
+	return mappings, err
 }
