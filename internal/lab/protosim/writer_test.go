@@ -135,7 +135,7 @@ func (mount *mount) addWrite(pending *buffer, next write, prefersInline bool) {
 }
 
 func (mount *mount) commitBuffer(pending *buffer, release bool) *pb.Reply {
-	commit := &pb.CommitWrite{Fence: pending.fence, Change: pending.change, Release: release}
+	commit := &pb.CommitWrite{Fence: pending.fence, Change: pending.change, Release: release, HasPages: mount.isMapping}
 	record := &mutationRecord{
 		mutation: makeUpdate(&pb.Operation{Fragment: pending.file, Kind: &pb.Operation_CommitWrite{CommitWrite: commit}}),
 		writes:   pending.writes, bufferedTick: pending.bufferedTick,

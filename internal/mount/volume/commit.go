@@ -111,6 +111,7 @@ func (writer *fileWriter) commitBuffer(mode commitMode) error {
 
 func (writer *fileWriter) buildAttempt(mode commitMode, change *pb.ContentChange) commitAttempt {
 	commit := &pb.CommitWrite{Fence: writer.Fence, Change: change, Release: mode == commitAndRelease && writer.beginRelease()}
+	commit.HasPages = writer.isMapped()
 	if writer.pending == nil {
 		return commitAttempt{mutation: newCommitMutation(writer.state.id, commit), commit: commit}
 	}

@@ -55,12 +55,13 @@ type compactor struct {
 	// compactionQueue is ordered by dueAt.
 	compactionQueue *simplelru.LRU[uint64, *compactionRequest]
 	compactionLocks task.MutexMap[uint64]
+	mappedLeases    *simplelru.LRU[uint64, mappedLease]
 }
 
 func newCompactor(term *termContext, moves moveSet, stagingCounts extentCounts, rpc *rpcClient, executor *executor) *compactor {
 	return &compactor{
 		termContext: term, moves: moves, stagingCounts: stagingCounts, rpc: rpc, executor: executor,
-		compactionQueue: newLRU[uint64, *compactionRequest](maxHintCount),
+		compactionQueue: newLRU[uint64, *compactionRequest](maxHintCount), mappedLeases: newLRU[uint64, mappedLease](maxHintCount),
 	}
 }
 
@@ -76,6 +77,7 @@ func (compactor *compactor) queueCompaction(file uint64) *compactionRequest {
 // recordContentChange queues the file in which the operations of a mutation may have left dead bytes.
 func (compactor *compactor) recordContentChange(operations []*pb.Operation, result *state.Result) {
 	for _, operation := range operations {
+		compactor.recordMappedLease(operation)
 		attributes := operation.GetSetAttributes()
 		if len(operation.GetCommitWrite().GetChange().GetSlices()) > 0 || operation.GetWriteThrough().GetExtent() != nil || attributes.GetSize() > 0 {
 			request := compactor.queueCompaction(operation.Fragment)
@@ -106,8 +108,8 @@ func (compactor *compactor) compactDueFiles() {
 			return
 		}
 		compactor.compactionQueue.Remove(file)
-		if compactor.moves[file] != nil {
-			compactor.queueCompaction(file).hasUnreferenced = request.hasUnreferenced // New extents would undo its staging.
+		if compactor.moves[file] != nil || compactor.isDeferredForMapping(file) {
+			compactor.queueCompaction(file).hasUnreferenced = request.hasUnreferenced // New extents would undo a move's staging.
 		} else if compactor.compactFile(file, compactionForSpace) || request.hasUnreferenced {
 			compactor.suggestRelease(file)
 		}

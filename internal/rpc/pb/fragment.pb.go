@@ -2352,8 +2352,10 @@ type CommitWrite struct {
 	// mutation with that sequence, which this fragment coordinated, has succeeded. Otherwise it fails
 	// with CODE_FENCED, and that mutation never will.
 	ConfirmSequence uint64 `protobuf:"varint,4,opt,name=confirm_sequence,json=confirmSequence,proto3" json:"confirm_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// has_pages is a hint that a writable mapping may have pages under the lease, which any recall would drop.
+	HasPages      bool `protobuf:"varint,5,opt,name=has_pages,json=hasPages,proto3" json:"has_pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitWrite) Reset() {
@@ -2412,6 +2414,13 @@ func (x *CommitWrite) GetConfirmSequence() uint64 {
 		return x.ConfirmSequence
 	}
 	return 0
+}
+
+func (x *CommitWrite) GetHasPages() bool {
+	if x != nil {
+		return x.HasPages
+	}
+	return false
 }
 
 // ContentChange applies its fields in order.
@@ -3390,12 +3399,13 @@ const file_fragment_proto_rawDesc = "" +
 	"\acleared\x18\x04 \x01(\v2\x12.roamfs.PrivilegesR\acleared\x12&\n" +
 	"\x06extent\x18\x05 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epochB\t\n" +
-	"\a_offset\"\x97\x01\n" +
+	"\a_offset\"\xb4\x01\n" +
 	"\vCommitWrite\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12-\n" +
 	"\x06change\x18\x02 \x01(\v2\x15.roamfs.ContentChangeR\x06change\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\bR\arelease\x12)\n" +
-	"\x10confirm_sequence\x18\x04 \x01(\x04R\x0fconfirmSequence\"\xe0\x01\n" +
+	"\x10confirm_sequence\x18\x04 \x01(\x04R\x0fconfirmSequence\x12\x1b\n" +
+	"\thas_pages\x18\x05 \x01(\bR\bhasPages\"\xe0\x01\n" +
 	"\rContentChange\x12(\n" +
 	"\rtruncate_size\x18\x01 \x01(\x04H\x00R\ftruncateSize\x88\x01\x01\x12*\n" +
 	"\x0einline_content\x18\x02 \x01(\fH\x01R\rinlineContent\x88\x01\x01\x12%\n" +

@@ -791,6 +791,7 @@ func (m *CommitWrite) CloneVT() *CommitWrite {
 	r.Change = m.Change.CloneVT()
 	r.Release = m.Release
 	r.ConfirmSequence = m.ConfirmSequence
+	r.HasPages = m.HasPages
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3306,6 +3307,16 @@ func (m *CommitWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPages {
+		i--
+		if m.HasPages {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ConfirmSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmSequence))
 		i--
@@ -4978,6 +4989,9 @@ func (m *CommitWrite) SizeVT() (n int) {
 	}
 	if m.ConfirmSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmSequence))
+	}
+	if m.HasPages {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10103,6 +10117,26 @@ func (m *CommitWrite) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPages", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPages = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16430,6 +16464,26 @@ func (m *CommitWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPages", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPages = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
