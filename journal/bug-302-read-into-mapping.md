@@ -48,6 +48,8 @@ The reviewer measured 220 wrong pages with ext4 as the source; `read_of_other_fi
 
 Since [321](bug-321-stores-after-munmap.md), another mount's `stat` or read of the mapped file drops its pages too, so this loss has more triggers than before.
 
+The mount's own limit of 64 MiB was a further trigger, which needed only one thread. [whole-dirty-pages.md](whole-dirty-pages.md) removes it, and lists the others. [caller-memory.md](caller-memory.md) has the safety of the copy.
+
 **Cost.** While any file of any mount of the machine that is open for reading and writing has had a page, each direct read reads `/proc`. A `pread` of 4 KiB then took 96 to 123 µs instead of 45 to 49 (three alternating runs on a loaded machine).
 The replies with an unknown destination are then written one at a time, which was not measured. Such a read can get `EINTR` although its buffer is private.
 Otherwise each direct read takes one more system call.

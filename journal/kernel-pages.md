@@ -100,7 +100,7 @@ the marker has no bytes at all.
 
 | Option | Result |
 |---|---|
-| Keep these calls out of the page cache | Only `O_DIRECT` does that, which is the caller's choice. A kernel patch that does it for every direct handle has been posted; Linux 7.3 here still uses pages. |
+| Keep these calls out of the page cache | Only `O_DIRECT` does that, which is the caller's choice. A kernel patch that does it for every direct handle is in Debian's 6.12.124 ([caller-memory.md](caller-memory.md)); Linux 7.3 here still uses pages. |
 | Serve `FUSE_COPY_FILE_RANGE` | Not built. It helps one of the three calls, and the kernel then truncates the destination's pages with its size marked unstable. |
 | `membarrier` as a grace period | Not built. It does not wait for a preempted thread. |
 | Evict with `posix_fadvise`, which fails for a page in use | Not built. A local write has removed the page before its request arrives, and a pipe holds pages for any time. |

@@ -11,6 +11,8 @@ another descriptor, and the storer's `fsync` and `close` then succeeded.
 
 ## Which bytes were stored
 
+[whole-dirty-pages.md](whole-dirty-pages.md) has replaced this design.
+
 Only the difference from the page's clean content is written. The kernel reports neither `mmap` nor a store, but `fuse_file_mmap` drops
 the file's pages for a direct handle. So it suffices to record the fills of files that are open for reading and writing.
 

@@ -24,7 +24,7 @@ Before its refusal, the handler read `/proc/PID/cmdline`, which queued behind th
 | `exe`, `cwd`, `root`, `fd/N` of the caller | `exec_update_lock` (`call_proc_get_link`) | Requests with a path, direct reads and writes, truncations | Safe. `statx` through them has `AT_STATX_DONT_SYNC`, and ends at the link's target, so it checks no permission and sends no request. |
 | `syscall`, `stack` | `exec_update_lock` (`lock_trace`) | The same requests, and locks | Safe. Another thread's `execve` takes that lock only after `de_thread` has ended the caller. |
 | A path in the caller's memory | `exec_update_lock`, `mmap_lock`, perhaps a page fault | Renames; Git's and SQLite's refused paths | The caller holds neither. The read can wait for a page fault of another thread, whose READ needs nothing of this request. Each refused `stat` of any program did that; now only one of a process with an open journal. |
-| `maps`, `pagemap`, buffers | The same | Direct reads and writes | They have pinned their pages before the request. [302](bug-302-read-into-mapping.md) has these users. |
+| `maps`, `pagemap`, buffers | The same | Direct reads and writes | They have pinned their pages before the request. [caller-memory.md](caller-memory.md) has these users. |
 | `mountinfo` | `namespace_sem` | The check of former mounts; commands | Safe |
 | `cwd` of all processes | The `exec_update_lock` of each | LOOKUP and GETATTR of a moved directory; `watchOwners` | Its holder waits only for write-backs, FLUSH or a page fault, which need no lock of a directory that this caller holds. |
 | `ns/mnt` and `root/PATH` of all processes | The same, and a path walk, which enters this mount if the process has its root in it | `useRoot`, only once the mount point no longer shows the root | **Deadlock** for a CREATE in a directory on that path; from the source, not reproduced. Such paths are now omitted. A page fault's handler makes this scan only on a mount without `open_tree`, which needs `--allow-untraceable-callers`. It can then still wait for a `vfork` child of the faulting process. |

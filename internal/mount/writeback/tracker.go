@@ -11,7 +11,7 @@
 //     queued while the owner is unreachable. Their loss is reported to the handles, never to the kernel,
 //     which would pass the error to the next caller on any descriptor.
 //
-// journal/mapped-stores.md explains the design.
+// journal/mapped-stores.md and journal/whole-dirty-pages.md explain the design.
 package writeback
 
 import (

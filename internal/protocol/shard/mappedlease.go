@@ -9,7 +9,7 @@ import (
 
 // maxMappingDeferral is how long a write lease with mapped pages defers the compaction of its file. Both a rewrite and a
 // release drop those pages, and with them the bytes of a direct read that has pinned them. But the lease keeps all extents that
-// were stored under it, so an unlimited deferral would let one mapping fill the site (journal/mapped-stores.md).
+// were stored under it, so an unlimited deferral would let one mapping fill the site (journal/whole-dirty-pages.md).
 const maxMappingDeferral = 10 * time.Minute
 
 // mappedLease is a write lease whose mount has first reported pages at reportedAt.
