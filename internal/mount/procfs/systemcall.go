@@ -20,8 +20,6 @@ const (
 	sleepTimeout = 250 * time.Millisecond
 	// schedulingTimeout ends the wait for a thread that gets no processor at all.
 	schedulingTimeout = time.Minute
-	// executionPollInterval is the period at which a blocked read checks whether its thread is in execve(2).
-	executionPollInterval = 5 * time.Millisecond
 )
 
 // ErrNoSystemCall is the result of ReadSystemCall for a thread that waits in none.
@@ -71,29 +69,18 @@ func (thread Thread) WaitForSystemCall() (SystemCall, error) {
 // ReadSystemCallOfSubmitter is ReadSystemCall for a thread that may have gone on after an asynchronous request. In execve(2) it
 // waits for that request while it holds the lock that the read needs. So the read is left behind if the thread is found there.
 func (thread Thread) ReadSystemCallOfSubmitter() (SystemCall, error) {
-	var call SystemCall
-	result := make(chan error, 1)
-	go func() {
-		var err error
-		call, err = thread.ReadSystemCall()
-		result <- err
-	}()
-	for {
-		select {
-		case err := <-result:
-			return call, err
-		case <-time.After(executionPollInterval):
-		}
-		if slices.ContainsFunc(thread.ListSiblings(), Thread.isWaitingForAIO) {
-			return SystemCall{}, ErrNoSystemCall
-		}
+	type result struct {
+		call SystemCall
+		err  error
 	}
-}
-
-// isWaitingForAIO reports whether thread is ending its address space, and waits for the AIO requests of that. It takes no lock.
-func (thread Thread) isWaitingForAIO() bool {
-	function, _ := thread.ReadFile("wchan") // A thread that has ended waits for nothing.
-	return function == "exit_aio"
+	read := InspectUnlessExecuting(thread, func() *result {
+		call, err := thread.ReadSystemCall()
+		return &result{call, err}
+	}, func(*result) {})
+	if read == nil {
+		return SystemCall{}, ErrNoSystemCall
+	}
+	return read.call, read.err
 }
 
 func parseSystemCall(line string) (call SystemCall, err error) {
