@@ -45,6 +45,6 @@ A write leaves its offset only if that is the marker, or its traced call lacks t
 | Wait | Change |
 |---|---|
 | After `WriteAtEnd` had failed, the write still excluded READ requests while the mount read the caller's buffer. A buffer in a mapping of the same file would fault, and wait for the write. | The write is suspended first. |
-| `execve` waits for its AIO requests under `exec_update_lock`, which a read of `/proc/TID/syscall` takes (Linux 6.12, `exec_mmap` and `lock_trace`). | The read for a write with `O_DIRECT` is left behind if `wchan` shows `exit_aio`. Linux 7.3 ends the old address space outside that lock, so `TestExecutionDuringAnAsynchronousWriteReturns` passes there without the change too. |
+| `execve` waits for its AIO requests under `exec_update_lock`, which a read of `/proc/TID/syscall` takes (Linux 6.12, `exec_mmap` and `lock_trace`). | The read for a write with `O_DIRECT` is left behind if the thread is found in `execve` ([caller-memory.md](caller-memory.md)). Linux 7.3 ends the old address space outside that lock, so `TestExecutionDuringAnAsynchronousWriteReturns` passes there without the change too. |
 
 **Tests.** `TestOvertakenAsynchronousWriteIsMovedOnlyWithProof`, `TestOvertakenWritesOf32BitProgram` and `TestLockFromTheEndOf32BitProgram`.

@@ -30,21 +30,28 @@ The data version of each page became one per file: the oldest since the last dro
 ## The limit also bounded the dirty pages
 
 A notification writes back one page per request, and a fault maps any page that it has not reached. The first version forgot that. The test dirties a mapping at a remote site, cuts the link or pauses the mount,
-and counts the cached pages when the owner's write returns, 3.0 to 3.2 s later. A page then is stale. **The old limit was too high already:** with 60 MiB, 5,800 to 10,400 pages were left in 7 of 8 runs on 3 loaded cores,
+and counts the cached pages when the owner's write returns, 3.0 to 3.2 s later. A page then is stale. **The old limit was too high already:** with 60 MiB, 2,400 to 10,400 pages were left in 9 of 10 runs on 3 loaded cores,
 at 80 to 105 µs per page. Without it the kernel's own limit applies, 1% of its dirty threshold: 248 MiB on this machine.
 
 | Tried | Result |
 |---|---|
 | 32 notifications in parallel | 1.5 times faster, with half of the processors idle. After 200 ms the watchdog joins, and its relay is one thread. Removed. |
-| `syncfs` on a placeholder directory beside the drop | 15,000 pages in 0.2 s, in requests of 1 MiB. A running writer dirties them again until it meets a dropped page, so it is repeated every 20 ms. |
+| `syncfs` on a placeholder directory beside the drop | 15,000 pages in 0.2 s, in requests of 1 MiB. A running writer dirties them again until it meets a dropped page, so it is repeated every 10 ms. |
+| A new open for each repetition, and the watchdog at its usual time | 90 to 120 MiB left up to 5,800 pages. The open waited 0.7 s behind the write-backs, and `syncfs` then returned in 0.1 ms without effect: probably because `fuse_writepages` skips such a write-back while the watchdog's 2,048 notifications take all background requests. The directory now stays open, and a running mount postpones the watchdog. |
 | The same in the watchdog | Not built: the open needs the paused mount, and a descriptor that stays open keeps the mount busy. |
 | Only the watchdog starts 1 s earlier | In a cut, 160 MiB still left 7,256 pages: write-backs wait for their upload until the drop is urgent. |
 | **Above 16 MiB of pages, both start 1 s earlier** | Chosen, with `syncfs`. At a threshold of 32 MiB, a writer of 30 MiB left over 3,000 pages. |
 | The kernel's limit at 256 MiB, by `max_bytes` | Chosen, for machines with more memory. Lower values were not tried; 128 MiB of scattered stores must fit below its throttling threshold. |
 
-RESULTS
+With a writer that keeps storing, one run each, no page with bytes was left:
 
-This is a margin and no proof: a machine that is starved enough can still miss it, as it can miss the watchdog's.
+| | Size | Duration of the drop | Time to spare |
+|---|---|---|---|
+| Cut | 15 MiB; 90 to 200 MiB | 0.24 s; 0.10 to 0.49 s | 0.5 s; 0.9 to 1.3 s |
+| Pause | 15, 30, 60, 90 MiB | 0.45, 0.69, 1.46, 1.88 s | 0.44, 1.17, 0.43, 0.05 s |
+| Pause, above the kernel's background threshold | 120 and 160 MiB | 0.8 to 0.9 s | 0.7 to 1.0 s |
+
+This is a margin and no proof, and for a paused mount with about 100 MiB of dirty pages it is too small. Issue 311 lists that.
 
 ## What else drops mapped pages
 

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -13,24 +13,25 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 )
 
-// batchWriteBack counts the calls of StartWriteBack that no finished syncfs(2) has followed. The zero value is idle.
-type batchWriteBack struct{ pendingCount atomic.Int64 }
+// batchInterval separates the batches of one drop. A thread stores into written pages again until it meets a dropped one.
+const batchInterval = 10 * time.Millisecond
 
-func (backend cacheBackend) StartWriteBack() {
-	fs := backend.fs
-	pendingCount := &fs.batchWriteBack.pendingCount
-	if pendingCount.Add(1) > 1 {
-		return
-	}
-	go func() {
-		for count := pendingCount.Load(); count > 0; count = pendingCount.Add(-count) {
-			_ = fs.syncOwnMount() // After a failure, the drop writes the pages back by itself.
+func (backend cacheBackend) WriteBackUntil(finished <-chan struct{}) {
+	// After a failure, the drop writes the pages back by itself.
+	_ = backend.fs.useOpenPlaceholder(func(directory int) error {
+		for {
+			_ = unix.Syncfs(directory) // It reports only the failures of earlier write-backs.
+			select {
+			case <-finished:
+				return nil
+			case <-time.After(batchInterval):
+			}
 		}
-	}()
+	})
 }
 
-// syncOwnMount calls syncfs(2). That needs an open file, so it opens a placeholder, for which no owner must be reachable.
-func (fs *fileSystem) syncOwnMount() error {
+// useOpenPlaceholder calls use with a descriptor of an empty directory of the mount, for whose open no owner must be reachable.
+func (fs *fileSystem) useOpenPlaceholder(use func(directory int) error) error {
 	attributes := fuse.Attr{Mode: syscall.S_IFDIR | 0o555, Nlink: 2}
 	attributes.Ino = fs.internalNames.addPlaceholder(true, func(request request) error {
 		switch request.Opcode {
@@ -56,6 +57,6 @@ func (fs *fileSystem) syncOwnMount() error {
 		if err != nil {
 			return os.NewSyscallError("open", err)
 		}
-		return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(directory)), os.NewSyscallError("close", unix.Close(directory)))
+		return errors.Join(use(directory), os.NewSyscallError("close", unix.Close(directory)))
 	})
 }

@@ -41,7 +41,6 @@ type fileSystem struct {
 	removals       removalRun
 	readingThreads readingThreads
 	mappings       *writeback.Tracker
-	batchWriteBack batchWriteBack
 	internalNames  *internalNames
 	lookahead      *lookahead.Workers
 	prober         *nameProber

@@ -34,7 +34,9 @@ func TestLargeMappingKeepsItsPages(t *testing.T) {
 }
 
 func (daemon *Daemon) StartWriteBack(_ bool, _ *bool) error {
-	cacheBackend{fs: daemon.fs}.StartWriteBack()
+	finished := make(chan struct{})
+	close(finished)
+	cacheBackend{fs: daemon.fs}.WriteBackUntil(finished)
 	return nil
 }
 

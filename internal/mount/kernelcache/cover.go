@@ -42,8 +42,8 @@ type Backend interface {
 	// UseInode makes the kernel send a LOOKUP that is answered with file if admitReply returns true, and then
 	// calls use. waitForLock takes and releases the lock of the inode, and returns the kernel's size after that.
 	UseInode(file uint64, admitReply func() bool, use func(waitForLock func() (kernelSize uint64, err error))) error
-	// StartWriteBack has the kernel write back the dirty pages of all files, many per request, and drop none. It does not wait.
-	StartWriteBack()
+	// WriteBackUntil has the kernel write back the dirty pages of all files, many per request, until finished is closed. It drops none.
+	WriteBackUntil(finished <-chan struct{})
 	// WatchBacklog is that of *fusedev.Device.
 	WatchBacklog() (mayHaveBacklog func() bool)
 }

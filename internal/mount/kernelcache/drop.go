@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
@@ -71,17 +70,13 @@ func (cache *Cache) beginWholeDrop(file uint64) (finish func()) {
 	var dropNumber uint64
 	var isLarge bool
 	cache.updateNode(file, func(node *node) { dropNumber, isLarge = node.pages.origins.beginDrop(), node.pages.hasLargeMapping() })
-	var isFinished atomic.Bool
+	finished := make(chan struct{})
 	if isLarge {
-		cache.backend.StartWriteBack()
-		go func() {
-			for time.Sleep(batchInterval); !isFinished.Load(); time.Sleep(batchInterval) {
-				cache.backend.StartWriteBack()
-			}
-		}()
+		go cache.backend.WriteBackUntil(finished)
+		go cache.postponeWatchdog(file, finished)
 	}
 	return func() {
-		isFinished.Store(true)
+		close(finished)
 		cache.updateNode(file, func(node *node) { node.pages.origins.finishDrop(dropNumber) })
 	}
 }

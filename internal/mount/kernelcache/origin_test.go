@@ -38,12 +38,12 @@ type unrenewedFile struct {
 
 func (file *unrenewedFile) GetLeaseExpiry(uint64) clock.Instant { return file.expiry }
 
-func (file *unrenewedFile) StartWriteBack() { file.writeBackTime <- clock.Now() }
+func (file *unrenewedFile) WriteBackUntil(<-chan struct{}) { file.writeBackTime <- clock.Now() }
 
 func (*unrenewedFile) RaiseSize(uint64, uint64) error { return nil }
 
 func TestLargeMappingIsWrittenBackInBatchesAndEarly(t *testing.T) {
-	file := &unrenewedFile{openLeasedFile(100), clock.Now().Add(2 * time.Second), make(chan clock.Instant, 1000)}
+	file := &unrenewedFile{openLeasedFile(100), clock.Now().Add(2 * time.Second), make(chan clock.Instant, 2)}
 	file.cache.SetBackend(file)
 	file.cache.kernel = file
 	file.cache.updateNode(file.id, func(node *node) {

@@ -28,8 +28,8 @@ func (pages *pageState) mayHaveStores() bool { return pages.storerCount > 0 && p
 const (
 	largeMappingLength      = 16 << 20
 	earlyRevocationDuration = time.Second
-	// batchInterval separates the batches of one drop. A thread stores into written pages again until it meets a dropped one.
-	batchInterval = 20 * time.Millisecond
+	// postponementInterval is the period of postponeWatchdog.
+	postponementInterval = 20 * time.Millisecond
 )
 
 func (pages *pageState) hasLargeMapping() bool {
@@ -42,6 +42,26 @@ func (pages *pageState) getUsableExpiry(expiry clock.Instant) clock.Instant {
 		return expiry.Add(-earlyRevocationDuration)
 	}
 	return expiry
+}
+
+// postponeWatchdog keeps the watchdog out of an early revocation of file until finished is closed, for as long as this process runs
+// and the lease lasts. Its notifications would take all background requests, and the kernel then skips the batches.
+func (cache *Cache) postponeWatchdog(file uint64, finished <-chan struct{}) {
+	for {
+		cache.updateNode(file, func(node *node) {
+			pages := &node.pages
+			postponedExpiry := min(pages.recalledExpiry, clock.Now().Add(expiryMargin))
+			isArmed := pages.revocationCount > 0 && pages.userCount > 0 && pages.recalledExpiry != 0
+			if isArmed && postponedExpiry > pages.getUsableExpiry(pages.recalledExpiry) {
+				cache.watchdog.Arm(&pages.watchdogSlot, file, postponedExpiry)
+			}
+		})
+		select {
+		case <-finished:
+			return
+		case <-time.After(postponementInterval):
+		}
+	}
 }
 
 // lacksLeaseForStores reports whether file has had a READ that needs the write lease, and the next one would wait for that lease.
