@@ -44,7 +44,7 @@ func (mount *testMount) runCaller(script string, observers ...func(procfs.Thread
 	case <-time.After(hangTimeout):
 		mount.isKilled = true
 		t.Errorf("the caller is blocked after %v; killing the mount returned %v", hangTimeout, mount.process.Kill())
-		<-result
+		t.Logf("the caller has then ended with %v", <-result)
 	}
 }
 
