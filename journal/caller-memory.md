@@ -51,6 +51,24 @@ could show the `EINTR` here; its calls without `O_DIRECT` passed. Such a READ fi
 The exemption therefore needs a process with no AIO or io_uring ring in `maps`, and no descriptor of io_uring. A process that hides a ring from both would lose the protection of its own asynchronous reads during such a call.
 A process with a ring can still get `EINTR`: telling its requests apart needs a barrier in the kernel's queue, which was not built.
 
+## Who pays for the inspection
+
+One writable mapping on any mount made each direct read of the machine open three files of `/proc`.
+
+| Option | Judgement |
+|---|---|
+| Inspect only the processes that have faulted on such a page | A forked child, or a process that finds the page cached, sends no request. |
+| Inspect only after a write-back | Another mount sees none, and the replies would have to be written one at a time. |
+| **Remember that a thread had no such mapping, until the next fill** | Chosen (`fusefs/mappingsurvey.go`). |
+
+`mmap` of a direct handle drops the file's pages under `mmap_lock`. The survey reads the clock, takes that lock through `pagemap`, and reads `maps`. An `mmap` that it misses has therefore begun after that time, and so has the READ
+of each page that the mapping can pin. The mounts announce that READ by the length of their lock on `/dev/fuse`, which is a reading of `CLOCK_MONOTONIC`. One `F_OFD_GETLK` then asks all of them. A mount in a time namespace
+announces the end of time. A descriptor of the thread's directory tells that its ID has not changed hands.
+
+A process counts as having a mapping if it has a writable shared one on any anonymous device but a tmpfs, which covers overlayfs, or any shared one on a mount that has announced some, which covers `mprotect`.
+The first version counted tmpfs too, and gained nothing for a Python program that had a semaphore of `multiprocessing`. A process with a ring of AIO or io_uring still pays, and all do while some process keeps faulting in new pages.
+Without the check of fills, `TestReadIntoAMappingIsNotLostAfterASurveyOfItsProcess` loses the read, from the same mount and from another.
+
 ## Cost
 
 Three alternating runs on 3 cores of a loaded machine, in a process with a writable mapping:
@@ -60,3 +78,5 @@ Three alternating runs on 3 cores of a loaded machine, in a process with a writa
 | `pread` of 4 KiB into private memory | 130 to 147 µs | 180 to 198 µs |
 | Of 4 KiB into the mapping | 0.47 to 0.69 ms | 1.30 to 1.38 ms |
 | Of 1 MiB into the mapping | 2.1 to 2.5 ms | 2.5 to 2.7 ms |
+
+In a process without a mapping, beside an idle one on another mount, that `pread` took 104 to 126 µs before and 39 to 67 µs after. With no mapping on the machine, both took 28 to 52 µs.

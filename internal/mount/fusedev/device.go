@@ -66,6 +66,7 @@ type Device struct {
 	// orderStates has the *orderState of each worker as a key.
 	orderStates       sync.Map
 	pageNotifications notificationCounter
+	fillHorizon       fillHorizon
 	writeBacks        writeBackLog
 	relay             *Relay
 	// relayDescriptor is the relay's descriptor of the connection.

@@ -44,6 +44,8 @@ type readingThread struct {
 	// earlierRequests has the unique IDs of the thread's latest requests that no page fault has sent.
 	earlierRequests []uint64
 	earlierMutex    sync.Mutex
+
+	survey mappingSurvey
 }
 
 // readerKey identifies a readingThread. Thread 0 stands for all that are in another PID namespace, so the other fields then
@@ -66,6 +68,8 @@ type readingThreads struct {
 	threads *lru.Cache[readerKey, *readingThread]
 	// copyCount counts the requests that write into their caller's memory.
 	copyCount atomic.Int64
+	// identities has those of the threads with a survey.
+	identities surveyIdentities
 }
 
 func (table *readingThreads) getThread(key readerKey) *readingThread {
@@ -76,6 +80,13 @@ func (table *readingThreads) getThread(key readerKey) *readingThread {
 		}
 		table.threads.ContainsOrAdd(key, new(readingThread))
 	}
+}
+
+// excludeEarlierRequests returns once no request before unique writes, or will write, into the thread's memory.
+func (thread *readingThread) excludeEarlierRequests(unique uint64) {
+	thread.mutex.Lock()
+	defer thread.mutex.Unlock()
+	thread.latestRequest = max(thread.latestRequest, unique)
 }
 
 // addRequest returns the latest known request that the thread had sent before it pinned the pages of unique, or 0.
@@ -118,7 +129,12 @@ func (fs *fileSystem) readPart(ctx context.Context, request request, input *fuse
 		return file.handle.ReadVector(ctx, buffer, offset, directReply{fs.cache, request})
 	}
 	thread := table.getThread(getReaderKey(request, input, input.Offset))
-	earlierRequest, destination := max(thread.addRequest(request.Unique), file.openRequest), fs.inspectDestination(request, *input)
+	earlierRequest := max(thread.addRequest(request.Unique), file.openRequest)
+	if thread.survey.lacksMappings(procfs.Thread(request.Pid), request.Request, &table.identities) {
+		thread.excludeEarlierRequests(request.Unique)
+		return file.handle.ReadVector(ctx, buffer, offset, directReply{fs.cache, request})
+	}
+	destination := fs.inspectDestination(request, *input)
 	var space *procfs.AddressSpace // It stays nil unless the destination is written.
 	if destination.segments != nil {
 		thread.mutex.Lock()

@@ -110,7 +110,7 @@ func (fs *fileSystem) listDestinationFiles(request request) (files destinationFi
 	var hasRing bool
 	for _, mapping := range mappings {
 		hasRing = hasRing || mapping.IsRing
-		if mapping.Major == major && mapping.Minor == minor {
+		if mapping.IsWritable && mapping.Major == major && mapping.Minor == minor {
 			files.inodes = append(files.inodes, mapping.Inode)
 		}
 	}

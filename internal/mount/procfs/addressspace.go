@@ -15,6 +15,31 @@ const executionCheckInterval = 5 * time.Millisecond
 
 var errNotValidated = errors.New("the thread is not in the expected call")
 
+// Identity stands for one thread, and never for a later one with the same ID. It is safe for concurrent use.
+type Identity struct{ directory *os.File }
+
+// OpenIdentity returns the thread that has the ID now. Close must follow.
+func (thread Thread) OpenIdentity() (Identity, error) {
+	directory, err := thread.OpenFile(".")
+	return Identity{directory}, err
+}
+
+// IsAlive reports whether the thread still has its ID. It returns false after Close.
+func (identity Identity) IsAlive() (isAlive bool) {
+	connection, err := identity.directory.SyscallConn()
+	if err != nil {
+		return false
+	}
+	// The directory has no entry once its thread has ended.
+	err = connection.Control(func(directory uintptr) { isAlive = unix.Fstatat(int(directory), "mem", new(unix.Stat_t), 0) == nil })
+	return err == nil && isAlive
+}
+
+// Close releases the descriptor of identity, which may be the zero value.
+func (identity Identity) Close() {
+	_ = identity.directory.Close() // It has nothing to flush.
+}
+
 // AddressSpace is the memory that a thread had at OpenAddressSpace. It never refers to that of a program which
 // the thread executes later, or of another thread that gets its ID.
 type AddressSpace struct {
@@ -25,26 +50,22 @@ type AddressSpace struct {
 // OpenAddressSpace returns the address space of thread. isValid may inspect thread by its ID. It must return true both before
 // and after the open, and the ID must belong to one thread throughout. Close must follow.
 func (thread Thread) OpenAddressSpace(isValid func() bool) (*AddressSpace, error) {
-	// The directory stands for the thread, and has no entry once that has ended, whoever has the ID then.
-	directory, err := thread.OpenFile(".")
+	identity, err := thread.OpenIdentity()
 	if err != nil {
 		return nil, err
 	}
-	defer directory.Close()
+	defer identity.Close()
 	if !isValid() {
 		return nil, errNotValidated
 	}
-	descriptor, err := unix.Openat(int(directory.Fd()), "mem", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	descriptor, err := unix.Openat(int(identity.directory.Fd()), "mem", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open the memory of thread %d: %w", thread, err)
 	}
 	space := &AddressSpace{memory: os.NewFile(uintptr(descriptor), fmt.Sprintf("/proc/%d/mem", thread))}
 	space.mappings, err = thread.ListSharedMappings()
-	if err == nil && !isValid() {
+	if err == nil && (!isValid() || !identity.IsAlive()) {
 		err = errNotValidated
-	}
-	if err == nil {
-		err = os.NewSyscallError("fstatat", unix.Fstatat(int(directory.Fd()), "mem", new(unix.Stat_t), 0))
 	}
 	if err != nil {
 		space.Close()
@@ -65,7 +86,7 @@ func (space *AddressSpace) Close() {
 func (space *AddressSpace) ListSharedParts(segment Segment) (parts []Segment) {
 	for _, mapping := range space.mappings {
 		start, end := max(segment.Address, mapping.Address), min(segment.Address+segment.Length, mapping.Address+mapping.Length)
-		if start < end {
+		if start < end && mapping.IsWritable {
 			parts = append(parts, Segment{start, end - start})
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const pageMapEntrySize = 8
+
 // Segment is a range of a thread's memory. It has the layout of struct iovec on a 64-bit machine.
 type Segment struct{ Address, Length uint64 }
 
@@ -41,7 +43,7 @@ func (thread Thread) ReadValue(address uint64, value any) error {
 
 // IsPrivateMemory reports whether each page of segments is present and belongs to no file.
 func (thread Thread) IsPrivateMemory(segments []Segment) bool {
-	const entrySize, presentBit, fileBit = 8, 1 << 63, 1 << 61
+	const presentBit, fileBit = 1 << 63, 1 << 61
 	pageMap, err := thread.OpenFile("pagemap")
 	if err != nil {
 		return false
@@ -50,11 +52,11 @@ func (thread Thread) IsPrivateMemory(segments []Segment) bool {
 	pageSize := uint64(os.Getpagesize())
 	for _, segment := range segments {
 		firstPage, endPage := segment.Address/pageSize, (segment.Address+segment.Length+pageSize-1)/pageSize
-		entries := make([]byte, (endPage-firstPage)*entrySize)
-		if _, err := pageMap.ReadAt(entries, int64(firstPage*entrySize)); err != nil {
+		entries := make([]byte, (endPage-firstPage)*pageMapEntrySize)
+		if _, err := pageMap.ReadAt(entries, int64(firstPage*pageMapEntrySize)); err != nil {
 			return false
 		}
-		for entry := range slices.Chunk(entries, entrySize) {
+		for entry := range slices.Chunk(entries, pageMapEntrySize) {
 			if binary.NativeEndian.Uint64(entry)&(presentBit|fileBit) != presentBit {
 				return false
 			}
@@ -63,21 +65,32 @@ func (thread Thread) IsPrivateMemory(segments []Segment) bool {
 	return true
 }
 
-// SharedMapping is a writable shared mapping.
+// WaitForMappingChanges returns once each mmap(2) that the process of thread had begun is complete. Reading "maps" does not ensure that on recent kernels.
+func (thread Thread) WaitForMappingChanges() error {
+	pageMap, err := thread.OpenFile("pagemap")
+	if err != nil {
+		return err
+	}
+	defer pageMap.Close()
+	_, err = pageMap.ReadAt(make([]byte, pageMapEntrySize), 0) // It takes mmap_lock.
+	return err
+}
+
+// SharedMapping is a mapping with MAP_SHARED.
 type SharedMapping struct {
 	Segment
 	Major, Minor int
 	Inode        uint64
 	// IsRing states that it is the ring of an AIO context or of io_uring.
-	IsRing bool
+	IsRing, IsWritable bool
 }
 
-// ListSharedMappings returns the writable shared mappings of thread, in the order of their addresses.
+// ListSharedMappings returns the shared mappings of thread, in the order of their addresses.
 func (thread Thread) ListSharedMappings() (mappings []SharedMapping, err error) {
 	content, err := thread.ReadFile("maps")
 	for line := range strings.Lines(content) {
 		_, permissions, _ := strings.Cut(line, " ")
-		if len(permissions) < len("rwxs") || permissions[1] != 'w' || permissions[3] != 's' {
+		if len(permissions) < len("rwxs") || permissions[3] != 's' {
 			continue
 		}
 		var mapping SharedMapping
@@ -86,7 +99,7 @@ func (thread Thread) ListSharedMappings() (mappings []SharedMapping, err error) 
 		if err != nil {
 			return nil, fmt.Errorf("parse the mapping %q of thread %d: %w", line, thread, err)
 		}
-		mapping.Length = end - mapping.Address
+		mapping.Length, mapping.IsWritable = end-mapping.Address, permissions[1] == 'w'
 		mapping.IsRing = strings.HasSuffix(line, " /[aio] (deleted)\n") || strings.HasSuffix(line, ":[io_uring]\n")
 		mappings = append(mappings, mapping)
 	}

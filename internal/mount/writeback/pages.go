@@ -85,5 +85,8 @@ func (file *mappedFile) finishFill(filled filebuffer.Range, writeNumber uint64) 
 		file.wasFilled = true
 		file.tracker.addFilledFiles(1)
 	}
+	if !file.isRemoved {
+		file.tracker.kernel.AnnounceFill()
+	}
 	return true
 }

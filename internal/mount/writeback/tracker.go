@@ -31,6 +31,7 @@ type Kernel interface {
 	IsDropUrgent(file uint64) bool
 	ForgetWriteBacks(nodeID uint64)
 	AnnounceMappings(mayExist bool)
+	AnnounceFill()
 }
 
 // Handle is an open file. volume.Handle documents the methods.

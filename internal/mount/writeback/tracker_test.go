@@ -53,6 +53,8 @@ func (*testFile) ForgetWriteBacks(uint64) {}
 
 func (*testFile) AnnounceMappings(bool) {}
 
+func (*testFile) AnnounceFill() {}
+
 func (file *testFile) HasPageNotification(uint64) bool { return file.hasNotification.Load() }
 
 func (file *testFile) DropPages(uint64) { file.dropCount.Add(1) }
