@@ -93,6 +93,12 @@ func (l Launcher) RunPromises(ctx context.Context, options PromisesOptions) (*Pr
 			topology.Sites[index].NodeCount = new(uint32(nemesis.MaintenanceNodeCount))
 		}
 	}
+	if slices.ContainsFunc(nemesis.ListRackFaultNames(), func(name string) bool { return slices.Contains(options.Faults, name) }) {
+		topology.ReplacementTimeout.Duration = nemesis.MaintenanceReplacementTimeout
+		for index := range topology.Sites {
+			topology.Sites[index].NodeCount, topology.Sites[index].RackCount = new(uint32(nemesis.RackNodeCount)), nemesis.RackCount
+		}
+	}
 	if options.RTT != 0 {
 		topology.SetRTT(options.RTT)
 	}

@@ -7,7 +7,7 @@ type FaultKind string
 
 // The kinds of fault.
 const (
-	// FaultTolerated may cause no error: at most one node per site is lost, or a link is cut
+	// FaultTolerated may cause no error: at most one node or rack per site is lost, or a link is cut
 	// while a third site can relay.
 	FaultTolerated FaultKind = "tolerated"
 	// FaultPartition separates the sites in Targets from all others, in one direction or both.

@@ -45,7 +45,7 @@ var definitions = slices.Concat(nodeFaults, []definition{
 
 // stopsNodes reports whether the fault leaves no room for a node fault at the same time.
 func (d definition) stopsNodes() bool {
-	return d.kind == history.FaultSiteDown || slices.ContainsFunc(slices.Concat(nodeFaults, maintenanceFaults), func(other definition) bool { return other.name == d.name })
+	return d.kind == history.FaultSiteDown || slices.ContainsFunc(slices.Concat(nodeFaults, maintenanceFaults, rackFaults), func(other definition) bool { return other.name == d.name })
 }
 
 // drawOutage favours long outages, which pass through the states of the short ones.

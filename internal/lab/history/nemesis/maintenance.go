@@ -33,13 +33,8 @@ var maintenanceFaults = []definition{
 	{"two-disks-full", history.FaultDiskFull, 1, (*Nemesis).chooseNodePairs, (*Nemesis).fillDisks},
 }
 
-// ListMaintenanceFaultNames returns the names of the faults that ListFaultNames omits.
-func ListMaintenanceFaultNames() (names []string) {
-	for _, fault := range maintenanceFaults {
-		names = append(names, fault.name)
-	}
-	return names
-}
+// ListMaintenanceFaultNames returns the names of the faults that need MaintenanceNodeCount nodes.
+func ListMaintenanceFaultNames() []string { return listNames(maintenanceFaults) }
 
 func hasNoReplica(node admin.NodeStatus) bool { return node.ReplicaCount == 0 }
 

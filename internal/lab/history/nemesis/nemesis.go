@@ -78,16 +78,18 @@ type definition struct {
 }
 
 // ListFaultNames returns the names of the faults that any simulation can have.
-func ListFaultNames() (names []string) {
-	for _, fault := range definitions {
+func ListFaultNames() []string { return append(listNames(definitions), clockJumpName) }
+
+func listNames(faults []definition) (names []string) {
+	for _, fault := range faults {
 		names = append(names, fault.name)
 	}
-	return append(names, clockJumpName)
+	return names
 }
 
 // CheckFaultNames returns an error for the first name that is not a fault.
 func CheckFaultNames(names []string) error {
-	known := slices.Concat(ListFaultNames(), ListMaintenanceFaultNames())
+	known := slices.Concat(ListFaultNames(), ListMaintenanceFaultNames(), ListRackFaultNames())
 	for _, name := range names {
 		if !slices.Contains(known, name) {
 			return fmt.Errorf("unknown fault %q; the faults are %v", name, known)
@@ -117,7 +119,7 @@ func (n *Nemesis) InjectFaults(ctx context.Context, names []string, duration tim
 }
 
 func (n *Nemesis) injectRounds(ctx context.Context, names []string, duration time.Duration) error {
-	deadline, known := time.Now().Add(duration), slices.Concat(definitions, maintenanceFaults)
+	deadline, known := time.Now().Add(duration), slices.Concat(definitions, maintenanceFaults, rackFaults)
 	for len(names) > 0 {
 		for _, index := range n.random.Perm(len(names)) {
 			if ctx.Err() != nil || duration > 0 && time.Now().After(deadline) {
