@@ -81,6 +81,9 @@ func writeStatus(table io.Writer, status *admin.Status) {
 func writePlacement(table io.Writer, status *admin.Status) {
 	var lines []string
 	for _, site := range status.Sites {
+		if site.Rebuild != nil {
+			lines = append(lines, fmt.Sprintf("%s: %v", site.Name, site.Rebuild))
+		}
 		for _, violation := range site.RackViolations {
 			lines = append(lines, fmt.Sprintf("%s: %v", site.Name, violation))
 		}

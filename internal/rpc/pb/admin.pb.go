@@ -704,6 +704,9 @@ type NodeStatus struct {
 	CompleteExtentSets []uint32 `protobuf:"varint,32,rep,packed,name=complete_extent_sets,json=completeExtentSets,proto3" json:"complete_extent_sets,omitempty"`
 	// lagging_extent_sets lists the extent groups of which the node may lack extents that another voter has.
 	LaggingExtentSets []uint32 `protobuf:"varint,33,rep,packed,name=lagging_extent_sets,json=laggingExtentSets,proto3" json:"lagging_extent_sets,omitempty"`
+	// rebuilt_bytes were copied for the extent groups that the node has yet to complete, at a mean rate of rebuild_bytes_per_second.
+	RebuiltBytes          uint64 `protobuf:"varint,60,opt,name=rebuilt_bytes,json=rebuiltBytes,proto3" json:"rebuilt_bytes,omitempty"`
+	RebuildBytesPerSecond uint64 `protobuf:"varint,61,opt,name=rebuild_bytes_per_second,json=rebuildBytesPerSecond,proto3" json:"rebuild_bytes_per_second,omitempty"`
 	// incomplete_search_count counts the searches for extents of removed sites that have ended with EXTENT_CODE_INCOMPLETE_SEARCH.
 	IncompleteSearchCount uint64            `protobuf:"varint,40,opt,name=incomplete_search_count,json=incompleteSearchCount,proto3" json:"incomplete_search_count,omitempty"`
 	Mobility              *MobilityCounters `protobuf:"bytes,24,opt,name=mobility,proto3" json:"mobility,omitempty"`
@@ -852,6 +855,20 @@ func (x *NodeStatus) GetLaggingExtentSets() []uint32 {
 		return x.LaggingExtentSets
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetRebuiltBytes() uint64 {
+	if x != nil {
+		return x.RebuiltBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRebuildBytesPerSecond() uint64 {
+	if x != nil {
+		return x.RebuildBytesPerSecond
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetIncompleteSearchCount() uint64 {
@@ -1334,7 +1351,7 @@ const file_admin_proto_rawDesc = "" +
 	"sourceSite\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\x94\x06\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xf2\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -1359,7 +1376,9 @@ const file_admin_proto_rawDesc = "" +
 	"\vis_outdated\x18\x11 \x01(\bR\n" +
 	"isOutdated\x120\n" +
 	"\x14complete_extent_sets\x18  \x03(\rR\x12completeExtentSets\x12.\n" +
-	"\x13lagging_extent_sets\x18! \x03(\rR\x11laggingExtentSets\x126\n" +
+	"\x13lagging_extent_sets\x18! \x03(\rR\x11laggingExtentSets\x12#\n" +
+	"\rrebuilt_bytes\x18< \x01(\x04R\frebuiltBytes\x127\n" +
+	"\x18rebuild_bytes_per_second\x18= \x01(\x04R\x15rebuildBytesPerSecond\x126\n" +
 	"\x17incomplete_search_count\x18( \x01(\x04R\x15incompleteSearchCount\x124\n" +
 	"\bmobility\x18\x18 \x01(\v2\x18.roamfs.MobilityCountersR\bmobility\x12.\n" +
 	"\aversion\x18\xc8\x01 \x01(\v2\x13.roamfs.NodeVersionR\aversion\"i\n" +

@@ -290,6 +290,8 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Degradation = m.Degradation.CloneVT()
 	r.Suspension = m.Suspension
 	r.IsOutdated = m.IsOutdated
+	r.RebuiltBytes = m.RebuiltBytes
+	r.RebuildBytesPerSecond = m.RebuildBytesPerSecond
 	r.IncompleteSearchCount = m.IncompleteSearchCount
 	r.Mobility = m.Mobility.CloneVT()
 	r.Version = m.Version.CloneVT()
@@ -1147,6 +1149,20 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.RebuildBytesPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuildBytesPerSecond))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.RebuiltBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuiltBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IncompleteSearchCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncompleteSearchCount))
@@ -2102,6 +2118,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.IncompleteSearchCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IncompleteSearchCount))
+	}
+	if m.RebuiltBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RebuiltBytes))
+	}
+	if m.RebuildBytesPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RebuildBytesPerSecond))
 	}
 	if m.Version != nil {
 		l = m.Version.SizeVT()
@@ -4167,6 +4189,44 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IncompleteSearchCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuiltBytes", wireType)
+			}
+			m.RebuiltBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RebuiltBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildBytesPerSecond", wireType)
+			}
+			m.RebuildBytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RebuildBytesPerSecond |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7259,6 +7319,44 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IncompleteSearchCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuiltBytes", wireType)
+			}
+			m.RebuiltBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RebuiltBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildBytesPerSecond", wireType)
+			}
+			m.RebuildBytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RebuildBytesPerSecond |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -165,10 +165,12 @@ type SiteMap struct {
 	RemovedSites uint32 `protobuf:"fixed32,8,opt,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
 	// extent_sets has the nodes that store each extent group, by block.Group.Index. Its length is the
 	// number of shards times a power of two. If it is empty, the sets are those of shards.
-	ExtentSets    []*ReplicaSet `protobuf:"bytes,9,rep,name=extent_sets,json=extentSets,proto3" json:"extent_sets,omitempty"`
-	Formats       *FormatStages `protobuf:"bytes,200,opt,name=formats,proto3" json:"formats,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExtentSets []*ReplicaSet `protobuf:"bytes,9,rep,name=extent_sets,json=extentSets,proto3" json:"extent_sets,omitempty"`
+	// rebuild_replica_count is the most voters of extent sets that have been inactive at once, since none was. It is only for the status.
+	RebuildReplicaCount uint32        `protobuf:"varint,60,opt,name=rebuild_replica_count,json=rebuildReplicaCount,proto3" json:"rebuild_replica_count,omitempty"`
+	Formats             *FormatStages `protobuf:"bytes,200,opt,name=formats,proto3" json:"formats,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SiteMap) Reset() {
@@ -262,6 +264,13 @@ func (x *SiteMap) GetExtentSets() []*ReplicaSet {
 		return x.ExtentSets
 	}
 	return nil
+}
+
+func (x *SiteMap) GetRebuildReplicaCount() uint32 {
+	if x != nil {
+		return x.RebuildReplicaCount
+	}
+	return 0
 }
 
 func (x *SiteMap) GetFormats() *FormatStages {
@@ -1579,7 +1588,7 @@ var File_sitemap_proto protoreflect.FileDescriptor
 
 const file_sitemap_proto_rawDesc = "" +
 	"\n" +
-	"\rsitemap.proto\x12\x06roamfs\x1a\fformat.proto\x1a\fhealth.proto\"\xa0\x03\n" +
+	"\rsitemap.proto\x12\x06roamfs\x1a\fformat.proto\x1a\fhealth.proto\"\xd4\x03\n" +
 	"\aSiteMap\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
@@ -1591,7 +1600,8 @@ const file_sitemap_proto_rawDesc = "" +
 	"\rremoved_nodes\x18\a \x03(\rR\fremovedNodes\x12#\n" +
 	"\rremoved_sites\x18\b \x01(\aR\fremovedSites\x123\n" +
 	"\vextent_sets\x18\t \x03(\v2\x12.roamfs.ReplicaSetR\n" +
-	"extentSets\x12/\n" +
+	"extentSets\x122\n" +
+	"\x15rebuild_replica_count\x18< \x01(\rR\x13rebuildReplicaCount\x12/\n" +
 	"\aformats\x18\xc8\x01 \x01(\v2\x14.roamfs.FormatStagesR\aformats\"\xb3\x01\n" +
 	"\bSiteNode\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12+\n" +

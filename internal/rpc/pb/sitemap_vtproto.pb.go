@@ -30,6 +30,7 @@ func (m *SiteMap) CloneVT() *SiteMap {
 	r.Version = m.Version
 	r.MapGroup = m.MapGroup.CloneVT()
 	r.RemovedSites = m.RemovedSites
+	r.RebuildReplicaCount = m.RebuildReplicaCount
 	r.Formats = m.Formats.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*SiteNode, len(rhs))
@@ -496,6 +497,13 @@ func (m *SiteMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.RebuildReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuildReplicaCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.ExtentSets) > 0 {
 		for iNdEx := len(m.ExtentSets) - 1; iNdEx >= 0; iNdEx-- {
@@ -1808,6 +1816,9 @@ func (m *SiteMap) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RebuildReplicaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RebuildReplicaCount))
+	}
 	if m.Formats != nil {
 		l = m.Formats.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2614,6 +2625,25 @@ func (m *SiteMap) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildReplicaCount", wireType)
+			}
+			m.RebuildReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RebuildReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 200:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Formats", wireType)
@@ -5813,6 +5843,25 @@ func (m *SiteMap) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildReplicaCount", wireType)
+			}
+			m.RebuildReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RebuildReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 200:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Formats", wireType)

@@ -26,10 +26,11 @@ const (
 
 // pollSiblings starts to copy the extents that other members of this node's groups have logged since the last poll.
 // No sibling waits for another. Without new entries it costs one request per sibling and no disk write.
+// It leaves a group to a running CatchUp, whose paced copies would delay the other groups of that sibling.
 func (service *Service) pollSiblings(ctx context.Context) error {
 	groupsByNode := map[uint32][]uint32{}
 	for group := range service.listGroups() {
-		if set := service.config.Shards.GetReplicas(group); extentrpc.IsMember(set, service.config.Node) {
+		if set := service.config.Shards.GetReplicas(group); extentrpc.IsMember(set, service.config.Node) && !service.rebuilds.hasGroup(group) {
 			for _, node := range extentrpc.ListMembers(set) {
 				groupsByNode[node] = append(groupsByNode[node], group)
 			}
@@ -73,6 +74,7 @@ func (service *Service) pollSibling(ctx context.Context, node uint32, groups []u
 // An extent that is damaged on all reachable voters does not block it, and stays queued for repair.
 func (service *Service) CatchUp(ctx context.Context, group uint32) error {
 	return service.runUnlessClosed(ctx, func(ctx context.Context) error {
+		defer service.rebuilds.beginGroup(group)()
 		for {
 			err := service.copyGroup(ctx, group)
 			if err == nil {
@@ -208,7 +210,7 @@ func (service *Service) copyLogPage(ctx context.Context, node uint32, previous *
 	if err := extentrpc.ValidateClaims(page.Claims); err != nil {
 		return err
 	}
-	if err := service.restoreMissingReplicas(ctx, page.Claims); err != nil {
+	if err := service.restoreMissingReplicas(ctx, previous.Group, page.Claims); err != nil {
 		return err
 	}
 	next := &pb.ExtentLogCursor{Group: previous.Group, Incarnation: page.Cursor.GetIncarnation(), Sequence: page.Cursor.GetSequence()}

@@ -15,9 +15,7 @@ import (
 const (
 	auditTimeout     = 15 * time.Second
 	auditBatchLength = 512
-	// sweepClaimsPerSecond audits 10 million replicas in 22 hours.
-	sweepClaimsPerSecond = 128
-	// spaceSweepClaimsPerSecond replaces it while less than lowSpaceBytes, or a quarter of the capacity, is available.
+	// spaceSweepClaimsPerSecond replaces computeSweepRate while less than lowSpaceBytes, or a quarter of the capacity, is available.
 	spaceSweepClaimsPerSecond = 4096
 	lowSpaceBytes             = 1 << 30
 	// spaceSweepPauseFactor times the duration of such a sweep, or Intervals.AuditDelay if that is more, precedes the next.
@@ -62,7 +60,7 @@ func (service *Service) finishAudit(audit *store.Audit, verdicts []pb.ExtentVerd
 // sweepReplicas audits every replica once. It finds lost hints, extents that were never committed,
 // and extents of groups that the node has left.
 func (service *Service) sweepReplicas(ctx context.Context) error {
-	return service.runSweep(ctx, store.ScanSweep, sweepClaimsPerSecond)
+	return service.runSweep(ctx, store.ScanSweep, computeSweepRate(service.store.GetState()))
 }
 
 // isSpaceSweepDue reports whether deleted extents, whose hints this node has missed, may be about to fill it.

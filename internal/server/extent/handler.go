@@ -74,8 +74,10 @@ func (service *Service) handleMountRequest(ctx context.Context, request *pb.Exte
 	case nil:
 		return extentrpc.Response{}, nil
 	case *pb.ExtentRequest_Put:
+		service.countDemand(kind.Put.GetClass())
 		return extentrpc.Response{}, service.handlePut(kind.Put, request)
 	case *pb.ExtentRequest_Read:
+		service.countDemand(kind.Read.GetClass())
 		var wanBytes atomic.Int64
 		result, err := respondWithBlocks(kind.Read, func(run block.Run) error { return service.readAnyCopy(ctx, kind.Read, run, &wanBytes) })
 		if err == nil {
@@ -89,6 +91,12 @@ func (service *Service) handleMountRequest(ctx context.Context, request *pb.Exte
 		}}, err
 	default:
 		return extentrpc.Response{}, fmt.Errorf("%w: a mount may not send %T", extentrpc.ErrInvalid, kind)
+	}
+}
+
+func (service *Service) countDemand(class pb.Class) {
+	if !extentrpc.IsBackground(class) {
+		service.rebuilds.demandCount.Add(1)
 	}
 }
 

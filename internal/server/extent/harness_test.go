@@ -119,6 +119,7 @@ func (node *testNode) startService() {
 			return (*site.auditor.Load())(ctx, claims)
 		},
 		IsCaughtUp:   func(uint32) bool { return !node.hasLostDisk.Load() },
+		Rebuild:      idleRebuildConfig,
 		ReserveBytes: 1,
 		Intervals:    Intervals{Maintenance: frequent, AuditDelay: frequent, AntiEntropy: disabled, Sweep: disabled, Scrub: disabled},
 		Logger:       slog.New(slog.NewTextHandler(cluster.test.Output(), nil)),

@@ -50,7 +50,7 @@ func (lag *lagTracker) getCopiedVersion(log siblingLog) uint64 {
 func (service *Service) ListCurrentGroups(ctx context.Context) (currentGroups []uint32) {
 	groupsByNode, unconfirmedCounts := map[uint32][]uint32{}, map[uint32]int{}
 	for group := range service.listGroups() {
-		if voters := service.config.Shards.GetReplicas(group).Voters; slices.Contains(voters, service.config.Node) && service.config.IsCaughtUp(group) {
+		if voters := service.config.Shards.GetReplicas(group).Voters; slices.Contains(voters, service.config.Node) && service.isCaughtUpVoter(group) {
 			unconfirmedCounts[group] = len(voters)
 			for _, node := range voters {
 				groupsByNode[node] = append(groupsByNode[node], group)

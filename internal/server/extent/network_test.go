@@ -83,6 +83,7 @@ func (network *networkCluster) startNode(node uint32, listener net.Listener, con
 	endpoint := transport.NewEndpoint(network.authority.IssueNode(site, node), logger)
 	nodeGateway := gateway.New(endpoint, config, logger)
 	service, err := OpenService(ServiceConfig{
+		Rebuild:   idleRebuildConfig,
 		Directory: test.TempDir(), Site: site, Node: node, ShardCount: testShardCount, Sites: config.GetSiteNumbers,
 		Shards: &network.sites[site].shards, LAN: poolLAN{endpoint.NewPool(nil), network.addresses}, Gateway: nodeGateway,
 		Auditor: func(_ context.Context, claims []*pb.ExtentClaim) ([]pb.ExtentVerdict, error) {

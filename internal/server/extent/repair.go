@@ -17,19 +17,17 @@ import (
 )
 
 const (
-	// maxRepairBytes bounds the extents that anti-entropy holds in memory.
+	// maxRepairBytes bounds the extents that anti-entropy holds in memory, and separately those of CatchUp.
 	maxRepairBytes = 32 << 20
 	// repairBatchLength is the number of queued repairs that are attempted per Intervals.AntiEntropy,
 	// unless all succeed.
 	repairBatchLength = 64
-	// scrubBytesPerSecond verifies 40 TB in 28 days.
-	scrubBytesPerSecond = 16 << 20
-	scrubBatchLength    = 64
+	scrubBatchLength  = 64
 )
 
-// restoreMissingReplicas gives this node a durable replica of each claim that the site still needs.
+// restoreMissingReplicas gives this node a durable replica of each claim of group that the site still needs.
 // An extent that no sibling can serve is queued for repair. On success, the result is durable.
-func (service *Service) restoreMissingReplicas(ctx context.Context, claims []*pb.ExtentClaim) error {
+func (service *Service) restoreMissingReplicas(ctx context.Context, group uint32, claims []*pb.ExtentClaim) error {
 	if len(claims) == 0 {
 		return nil
 	}
@@ -48,13 +46,18 @@ func (service *Service) restoreMissingReplicas(ctx context.Context, claims []*pb
 	if err != nil {
 		return err
 	}
-	return visitClaimsWithBudget(ctx, service.repairBytes, selectClaims(needed, isTouched, false), func(ctx context.Context, claim *pb.ExtentClaim) error {
+	copyClaim := func(ctx context.Context, claim *pb.ExtentClaim) error {
 		err := service.restoreReplica(claim, func(run block.Run) error { return service.readFromSiblings(ctx, claim.Extent, run) })
 		if isWithoutGoodCopy(err) || hasCorruptCause(err) {
 			return errors.Join(service.store.QueueRepair(claim), service.store.SyncIndex())
 		}
 		return err
-	})
+	}
+	if service.rebuilds.hasGroup(group) {
+		return service.rebuilds.copyClaims(ctx, group, selectClaims(needed, isTouched, false), copyClaim)
+	}
+	// A voter that has only missed some puts is not paced, or it could stay behind the writers for good.
+	return visitClaimsWithBudget(ctx, service.repairBytes, selectClaims(needed, isTouched, false), copyClaim)
 }
 
 // isWithoutGoodCopy reports whether err is the answer of the voters that none of them can serve an extent.
@@ -161,8 +164,9 @@ func (service *Service) repairReplica(ctx context.Context, claim *pb.ExtentClaim
 
 // scrubReplicas verifies every replica once. The store queues the damaged ones for repair.
 func (service *Service) scrubReplicas(ctx context.Context) error {
-	limiter := rate.NewLimiter(scrubBytesPerSecond, fragment.MaxExtentLength)
+	limiter := rate.NewLimiter(minScrubBytesPerSecond, fragment.MaxExtentLength)
 	return service.scanReplicas(store.ScanScrub, scrubBatchLength, func(claims []*pb.ExtentClaim) error {
+		limiter.SetLimit(computeScrubRate(service.store.GetState()))
 		for _, claim := range claims {
 			if err := limiter.WaitN(ctx, max(int(claim.Extent.Length), block.Size)); err != nil {
 				return err

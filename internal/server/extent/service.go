@@ -48,6 +48,7 @@ type ServiceConfig struct {
 	// IsCaughtUp reports whether this node is a voter of the extent group that has kept its disk since it was
 	// founded or since CatchUp.
 	IsCaughtUp func(group uint32) bool
+	Rebuild    RebuildConfig
 	// CapacityBytes limits replicas plus cache. 0 means the size of the file system.
 	CapacityBytes int64
 	// CacheBytes limits cached and demoted extents. 0 means a tenth of the capacity.
@@ -87,7 +88,10 @@ func (intervals Intervals) fillDefaults() Intervals {
 	}
 }
 
-var errClosed = errors.New("extent service is closed")
+var (
+	errClosed          = errors.New("extent service is closed")
+	errUnverifiedIndex = errors.New("the node has not yet verified its extent index")
+)
 
 // Service is the extent server of one node. It is safe for concurrent use.
 type Service struct {
@@ -112,6 +116,7 @@ type Service struct {
 
 	restores singleflight.Group
 	drops    dropTracker
+	rebuilds rebuildScheduler
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -139,6 +144,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	}
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	service.client = extentclient.NewClient(extentclient.ClientConfig{Site: config.Site, ShardCount: config.ShardCount, Shards: config.Shards, LAN: loopbackLAN{service}})
+	service.rebuilds.config, service.rebuilds.getCapacityBytes = config.Rebuild, service.space.usableBytes.Load
 	service.fetcher = newFetcher(service)
 	config.Gateway.HandleCalls(transport.ServiceExtent, service.handleWANCall)
 	service.startTask("maintenance", config.Intervals.Maintenance, service.maintainStorage)
@@ -230,5 +236,5 @@ func (service *Service) listGroups() iter.Seq[uint32] {
 
 // isCaughtUpVoter reports whether this node has, or will be repaired to have, each durable extent of group.
 func (service *Service) isCaughtUpVoter(group uint32) bool {
-	return extentrpc.IsMember(service.config.Shards.GetReplicas(group), service.config.Node) && service.config.IsCaughtUp(group)
+	return extentrpc.IsMember(service.config.Shards.GetReplicas(group), service.config.Node) && service.config.IsCaughtUp(group) && service.store.IsVerified()
 }

@@ -21,6 +21,9 @@ type Status struct {
 	// CacheBytes is the size of the cached blocks and the demoted replicas.
 	CacheBytes int64
 
+	// RebuiltBytes were copied for the extent groups that are still incomplete, at a mean rate of RebuildBytesPerSecond.
+	RebuiltBytes, RebuildBytesPerSecond int64
+
 	// The remaining fields count from the start of the service.
 
 	// WrittenBytes and ReadBytes are the I/O of replicas, including repair and scrub.
@@ -50,6 +53,7 @@ type counters struct {
 // GetStatus returns usage and counters. It does no I/O.
 func (service *Service) GetStatus() Status {
 	state, counters := service.store.GetState(), &service.counters
+	rebuiltBytes, rebuildBytesPerSecond := service.rebuilds.getProgress()
 	return Status{
 		CapacityBytes:     service.space.usableBytes.Load(),
 		AvailableBytes:    service.space.availableBytes.Load(),
@@ -69,6 +73,7 @@ func (service *Service) GetStatus() Status {
 		DemotedCount:      counters.demotedCount.Load(),
 		AuditFailureCount: counters.auditFailureCount.Load(),
 
+		RebuiltBytes: rebuiltBytes, RebuildBytesPerSecond: rebuildBytesPerSecond,
 		IncompleteSearchCount: counters.incompleteSearchCount.Load(),
 	}
 }
@@ -113,6 +118,9 @@ func (service *Service) inspectReplica(extent *pb.Extent, verify bool) (ReplicaS
 }
 
 func (service *Service) findDurableReplicas(claims []*pb.ExtentClaim) ([]bool, error) {
+	if !service.store.IsVerified() {
+		return nil, errUnverifiedIndex
+	}
 	states, err := service.InspectReplicas(service.ctx, claims, false)
 	isDurable := make([]bool, len(states))
 	for index, state := range states {

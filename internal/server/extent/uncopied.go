@@ -15,6 +15,9 @@ import (
 // PutReplicas makes each extent of group that this node has, and that the site still needs, durable on a write quorum. It is
 // for an uncopied voter, whose log no other voter reads. hasDamage means that it has skipped a damaged replica.
 func (service *Service) PutReplicas(ctx context.Context, group uint32) (hasDamage bool, err error) {
+	if !service.store.IsVerified() {
+		return false, errUnverifiedIndex
+	}
 	var isDamaged atomic.Bool
 	err = service.runUnlessClosed(ctx, func(ctx context.Context) error {
 		isVisited := map[block.ID]bool{} // A touch moves its entry to the end of the log.

@@ -91,6 +91,17 @@ func (learners *learners) isCaughtUp(group uint32) bool {
 	return slices.Contains(sitemap.GetExtentSet(learners.node.watcher.GetMap(), group).GetVoters(), learners.node.number) && learners.hasCopied(group)
 }
 
+// countMissingReplicas is extent.RebuildConfig.CountMissingReplicas, for a group that this node is copying. It does not know of other voters with empty disks.
+func (learners *learners) countMissingReplicas(group uint32) int {
+	siteMap, missingCount := learners.node.watcher.GetMap(), sitemap.ReplicaCount
+	for _, voter := range sitemap.GetExtentSet(siteMap, group).GetVoters() {
+		if voter != learners.node.number && sitemap.FindNode(siteMap, voter).State != pb.SiteNodeState_SITE_NODE_STATE_DEAD {
+			missingCount--
+		}
+	}
+	return missingCount
+}
+
 func (learners *learners) listCaughtUpGroups() (groups []uint32) {
 	for group := range sitemap.ListExtentSets(learners.node.watcher.GetMap()) {
 		if learners.isCaughtUp(group) {

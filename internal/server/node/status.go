@@ -134,6 +134,7 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 		ExtentBytes: uint64(extents.ReplicaBytes), CacheBytes: uint64(extents.CacheBytes), RequestCount: node.router.requestCount.Load(),
 		Degradation: host.Degradation, CompleteExtentSets: node.learners.listCaughtUpGroups(), Mobility: sumMobilityCounters(shards),
 		IncompleteSearchCount: uint64(extents.IncompleteSearchCount),
+		RebuiltBytes:          uint64(extents.RebuiltBytes), RebuildBytesPerSecond: uint64(extents.RebuildBytesPerSecond),
 	}
 	status.Version = node.getVersion()
 	status.LaggingExtentSets = slices.DeleteFunc(slices.Clone(status.CompleteExtentSets), func(group uint32) bool { return slices.Contains(currentGroups, group) })

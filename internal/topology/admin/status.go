@@ -51,6 +51,8 @@ type SiteStatus struct {
 	LeaderlessShards     []uint32 `json:"leaderless_shards"`
 	// RebalancingShardCount counts the shards with a replica on its way to another node.
 	RebalancingShardCount int `json:"rebalancing_shards"`
+	// Rebuild is nil unless file data is being copied from dead or draining nodes, or to empty disks.
+	Rebuild *Rebuild `json:"rebuild,omitempty"`
 	// ExtentGroupCount is the number of units in which the site places its file data.
 	ExtentGroupCount int `json:"extent_groups"`
 	// RackViolations is empty once the replicas are spread over the racks as far as possible.
@@ -166,6 +168,7 @@ func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus
 	leaders := findLeaders(response.Nodes)
 	status.summarizeShards(leaders, response.Nodes)
 	client.summarizePlacement(&status)
+	status.Rebuild = summarizeRebuild(response.Map, response.Nodes)
 	status.Suspension = findSuspension(response.Nodes, len(status.LeaderlessShards) < len(response.Map.GetShards()))
 	status.IsOutdated = status.Suspension != "" && slices.ContainsFunc(response.Nodes, (*pb.NodeStatus).GetIsOutdated)
 	status.IsMapUnderReplicated = lacksVoter(leaders[sitemap.MapGroup], response.Map.GetMapGroup(), response.Nodes)

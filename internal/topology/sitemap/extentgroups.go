@@ -59,6 +59,21 @@ func FindExtentSet(siteMap *pb.SiteMap, extent *pb.Extent) *pb.ReplicaSet {
 	return sets[block.GetID(extent).GetShard(uint32(len(sets)))]
 }
 
+// CountInactiveExtentVoters returns the replicas of extent groups that dead and draining nodes still have.
+func CountInactiveExtentVoters(siteMap *pb.SiteMap) (voterCount uint32) {
+	for _, node := range siteMap.GetNodes() {
+		if node.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
+			continue
+		}
+		for _, set := range getExtentSets(siteMap) {
+			if slices.Contains(set.Voters, node.Number) {
+				voterCount++
+			}
+		}
+	}
+	return voterCount
+}
+
 // needsGroupsForRebuild reports whether a site of nodeCount nodes needs more than groupCount extent groups. With the square
 // of nodeCount, each pair of nodes shares about six, so all nodes send a similar part of a rebuild.
 func needsGroupsForRebuild(groupCount, nodeCount int) bool {

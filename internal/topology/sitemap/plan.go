@@ -56,6 +56,9 @@ func Plan(current *pb.SiteMap, reports map[uint32]NodeReport, replacementTimeout
 	updateCapacities(next, reports)
 	newPlanner(next, reports, false).planRaftGroups()
 	newPlanner(next, reports, true).planExtentSets(replacementTimeout)
+	if inactiveCount := CountInactiveExtentVoters(next); inactiveCount == 0 || inactiveCount > next.RebuildReplicaCount {
+		next.RebuildReplicaCount = inactiveCount
+	}
 
 	next.Version = current.Version
 	if current.Version > 0 && proto.Equal(next, current) {

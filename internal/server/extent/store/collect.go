@@ -93,11 +93,12 @@ type segmentGarbage struct {
 	isWhole bool
 }
 
-// Reclaim returns the disk space of freed replicas to the file system.
+// Reclaim returns the disk space of freed replicas to the file system. It needs IsVerified: an index with lost rows
+// could count a segment as empty.
 func (store *Store) Reclaim() error {
 	store.reclaimMutex.Lock()
 	defer store.reclaimMutex.Unlock()
-	for store.hasGarbage.Swap(false) {
+	for store.IsVerified() && store.hasGarbage.Swap(false) {
 		if err := store.reclaimBatch(); err != nil {
 			store.hasGarbage.Store(true)
 			return err

@@ -26,13 +26,17 @@ func flipBit(t *testing.T, pattern string, offset int) {
 	requireError(t, os.WriteFile(slices.Max(paths), content, 0o600), nil)
 }
 
-func TestOpenDetectsTableThatManifestHasLost(t *testing.T) {
-	config := newConfig(NewLocalFileSystem(nil), t.TempDir())
+func loseFirstTable(t *testing.T, config Config) {
 	store := openStore(t, config)
 	requireError(t, errors.Join(putExtent(store, 1), store.Close()), nil)
 	store = openStore(t, config) // It flushes the first row.
 	requireError(t, errors.Join(putExtent(store, 2), store.Close()), nil)
 	flipBit(t, filepath.Join(config.Directory, "index", "MANIFEST-*"), -20)
+}
+
+func TestOpenDetectsTableThatManifestHasLost(t *testing.T) {
+	config := newConfig(NewLocalFileSystem(nil), t.TempDir())
+	loseFirstTable(t, config)
 	for range 2 {
 		_, err := Open(config)
 		requireError(t, err, diskio.ErrDamaged)

@@ -54,9 +54,12 @@ func (store *Store) Put(claim *pb.ExtentClaim, run block.Run, options PutOptions
 }
 
 // Touch has the effect of Put on each claim that has an undamaged replica for its file, demoted or not, and
-// reports which ones have.
+// reports which ones have. Until IsVerified, none has.
 func (store *Store) Touch(claims []*pb.ExtentClaim) ([]bool, error) {
 	isTouched := make([]bool, len(claims))
+	if !store.IsVerified() {
+		return isTouched, nil
+	}
 	err := store.updateIndex(func(update *indexUpdate) {
 		for index, claim := range claims {
 			id := block.GetID(claim.Extent)

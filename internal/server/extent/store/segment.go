@@ -152,36 +152,6 @@ func (store *Store) sealSegment(segment uint64, length int64) error {
 	})
 }
 
-// findShortSegments returns the lengths of the segments that are absent or below expectedLengths, as after an interrupted copy of the directory.
-func (store *Store) findShortSegments(expectedLengths map[uint64]int64) map[uint64]int64 {
-	shortLengths := map[uint64]int64{}
-	for segment, expectedLength := range expectedLengths {
-		// Any other error is no proof of a loss.
-		if info, err := store.config.FileSystem.Stat(store.getSegmentPath(segment)); errors.Is(err, fs.ErrNotExist) {
-			shortLengths[segment] = 0
-		} else if err == nil && info.Size() < expectedLength {
-			shortLengths[segment] = info.Size()
-		}
-	}
-	return shortLengths
-}
-
-// markMissingRecords marks the replicas as damaged that end beyond shortLengths. Otherwise they would count as durable until a
-// read or the scrubber reaches them.
-func (store *Store) markMissingRecords(shortLengths map[uint64]int64) error {
-	if len(shortLengths) == 0 {
-		return nil
-	}
-	var markErr error
-	err := rows.Visit(store.index, rows.MakeKey(prefixReplica), rows.MakeKey(prefixReplica+1), func(_ []byte, replica *pb.ExtentReplica) bool {
-		if length, isShort := shortLengths[replica.Segment]; isShort && getDataEnd(replica) > length {
-			_, markErr = store.markDamaged(replica)
-		}
-		return markErr == nil
-	})
-	return errors.Join(err, markErr)
-}
-
 // reopenReturnedSegments makes replayOpenSegments continue each recovered segment that has a record after its indexed length.
 //
 // A truncated or absent file cannot be told from one whose later writes a power loss has prevented, so a start on an incomplete

@@ -1,7 +1,7 @@
 // Package store keeps the extent replicas of one node on disk.
 //
 // Extents are appended as self-describing records to segment files, and a Pebble index maps each ID
-// to its record. Memory use is bounded, and Open reads only the index and the records since the last checkpoint.
+// to its record. Memory use is bounded, and Open waits only for the records since the last checkpoint.
 //
 // Invariants:
 //   - A record is fsynced before the index names it. A put therefore needs one fsync, which it
@@ -10,6 +10,7 @@
 //     records after that length, and then seals the segment. A sealed segment is never appended to.
 //   - A segment that Open has sealed keeps that length in another row. Each later Open replays it from there, before any Reclaim.
 //   - The bytes of a record are deallocated only after the removal of its row is durable.
+//   - Nothing is deallocated, and no replica is touched, until the index has been verified after Open.
 //   - Each replica has one entry in the log of its shard, or in an eviction queue if it is demoted.
 //     Each put and touch moves the entry to the end of the log.
 //   - A verdict never applies to a replica that was put, touched or confirmed after its Audit began.
@@ -24,6 +25,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -55,7 +57,9 @@ type Config struct {
 	ShardCount uint32
 	// SegmentBytes is the length at which a segment is sealed. 0 means 1 GiB.
 	SegmentBytes int64
-	Logger       *slog.Logger
+	// VerificationTimeout is how long Open waits for IsVerified. 0 means 1 s, and a negative value not at all.
+	VerificationTimeout time.Duration
+	Logger              *slog.Logger
 	// OnFatalError is called when an fsync fails, after which the lane refuses every put.
 	OnFatalError func(error)
 	// OnDamage is called when the index turns out to be damaged. A call that needs a damaged row fails.
@@ -80,7 +84,8 @@ type Store struct {
 	// It is guarded by updateMutex.
 	evictionStarts map[byte]uint64
 
-	rebuiltLogs rebuiltLogs
+	rebuiltLogs  rebuiltLogs
+	verification verification
 
 	// reclaimMutex serialises Reclaim.
 	reclaimMutex sync.Mutex
@@ -112,6 +117,7 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open index of extent store %q: %w", config.Directory, err)
 	}
 	if err := store.recoverState(); err != nil {
+		store.stopVerification()
 		return nil, errors.Join(fmt.Errorf("recover extent store %q: %w", config.Directory, diskio.MarkDamage(err)), store.index.Close())
 	}
 	store.lanes = newLaneSet(store)
@@ -120,6 +126,7 @@ func Open(config Config) (*Store, error) {
 
 // Close seals the open segments and closes the index.
 func (store *Store) Close() error {
+	store.stopVerification()
 	return errors.Join(store.lanes.sealAll(), store.SyncIndex(), store.index.Close())
 }
 
@@ -148,7 +155,7 @@ func (store *Store) recoverState() error {
 	if _, err := rows.Get(store.index, []byte{prefixState}, state); err != nil {
 		return err
 	}
-	segmentLengths, err := store.verifyCounters(state)
+	isCounted, err := store.startVerification(state)
 	if err != nil {
 		return err
 	}
@@ -163,30 +170,14 @@ func (store *Store) recoverState() error {
 	if err := store.replayOpenSegments(); err != nil {
 		return err
 	}
-	if err := store.markMissingRecords(store.findShortSegments(segmentLengths)); err != nil {
+	if isCounted {
+		return store.finishVerification()
+	}
+	if err := store.SyncIndex(); err != nil {
 		return err
 	}
-	return store.SyncIndex()
-}
-
-// verifyCounters compares the rows of the index with state, and sets its SequenceSum if it has none. Pebble takes a damaged
-// record of its MANIFEST for the end of that file, drops the table that it names, and replays later updates on the rest.
-// It returns the length that the rows require of each segment.
-func (store *Store) verifyCounters(state *pb.ExtentStoreState) (map[uint64]int64, error) {
-	counted, segmentLengths := &pb.ExtentStoreState{SequenceSum: new(uint64)}, map[uint64]int64{}
-	err := rows.Visit(store.index, rows.MakeKey(prefixReplica), rows.MakeKey(prefixReplica+1), func(_ []byte, replica *pb.ExtentReplica) bool {
-		countReplica(counted, replica, +1)
-		segmentLengths[replica.Segment] = max(segmentLengths[replica.Segment], getDataEnd(replica))
-		return true
-	})
-	if state.SequenceSum == nil {
-		state.SequenceSum = counted.SequenceSum
-	}
-	if err == nil && (counted.ReplicaCount != state.ReplicaCount || counted.DemotedBytes != state.DemotedBytes || *counted.SequenceSum != *state.SequenceSum) {
-		return nil, fmt.Errorf("the MANIFEST in %q has lost updates: the index has %d replicas with sequence sum %d, expected %d with %d: %w",
-			store.getIndexDirectory(), counted.ReplicaCount, *counted.SequenceSum, state.ReplicaCount, *state.SequenceSum, diskio.ErrDamaged)
-	}
-	return segmentLengths, err
+	store.finishVerificationLater()
+	return nil
 }
 
 func (store *Store) getIndexDirectory() string {
