@@ -25,7 +25,7 @@ const (
 func TestMain(m *testing.M) {
 	os.Exit(harness.RunTests(m,
 		"TestReportedBugsAreAbsent", "TestPromisesHoldUnderEveryFault", "TestCutHandoffsKeepOneOwner", "TestFileSemanticsAcrossSites",
-		"TestRollingUpgradeFailsNoCall", "TestCutOffSiteKeepsWorkingOnItsShot", "TestFullDisksRefuseWritesAndRecover"))
+		"TestRollingUpgradeFailsNoCall", "TestCutOffSiteKeepsWorkingOnItsShot", "TestWorkloadsStayWithinTheirCounts", "TestFullDisksRefuseWritesAndRecover"))
 }
 
 func buildTopology(siteCount int, mountCount uint32) *sim.Topology {

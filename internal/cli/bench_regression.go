@@ -69,7 +69,8 @@ func newBenchTrialCommand() *cobra.Command {
 		Short: `Run one case of "bench regression" on a running simulation`,
 		Long: `Run one case of "bench regression" once, for example while a profiler runs. The simulation needs
 two sites with two mounts each. With "sim up --metrics", the output also counts FUSE requests,
-WAN round trips and log entries. Each trial of a case on one simulation needs another --seed.`,
+WAN round trips, log entries, and waits that a timeout has ended. Each trial of a case on one
+simulation needs another --seed.`,
 		Example: `  roamfs sim up --sites 2 --mounts-per-site 2 --metrics --detach
   roamfs bench trial mount/frames --seed 7`,
 		Args: cobra.ExactArgs(1),

@@ -98,7 +98,7 @@ func (r regressionRun) makeTrialDirectories(caseNames []string) error {
 	for _, cluster := range []*environment{r.oldCluster, r.newCluster} {
 		for _, caseName := range caseNames {
 			for round := range uint64(extendedRoundFactor * r.RoundCount) {
-				if err := os.Mkdir(cluster.getPath(sourceSite, 1, getTrialDirectory(caseName, r.Seed+round)), 0o755); err != nil {
+				if err := os.Mkdir(cluster.getPath(sourceSite, 1, GetTrialDirectory(caseName, r.Seed+round)), 0o755); err != nil {
 					return err
 				}
 			}

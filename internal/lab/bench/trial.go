@@ -72,8 +72,8 @@ func NewRegressionTopology(rtt time.Duration) *sim.Topology {
 	return topology
 }
 
-// getTrialDirectory returns a child of the root, because no prefetching leads from one of those to another.
-func getTrialDirectory(caseName string, seed uint64) string {
+// GetTrialDirectory returns a child of the root, because no prefetching leads from one of those to another.
+func GetTrialDirectory(caseName string, seed uint64) string {
 	return fmt.Sprintf("%s-%s-%d", path.Dir(caseName), path.Base(caseName), seed)
 }
 
@@ -85,7 +85,7 @@ func RunTrial(ctx context.Context, options TrialOptions) (_ []Measurement, err e
 	if err := checkScale(options.Scale); err != nil {
 		return nil, err
 	}
-	t := &trial{TrialOptions: options, ctx: ctx, root: getTrialDirectory(options.Case, options.Seed)}
+	t := &trial{TrialOptions: options, ctx: ctx, root: GetTrialDirectory(options.Case, options.Seed)}
 	if t.simulation, err = sim.Open(options.Directory); err != nil {
 		return nil, err
 	}

@@ -16,6 +16,8 @@ const (
 	// CountRoundTrips is half of the WAN messages that a call waits for. It omits heartbeats and prefetching.
 	CountRoundTrips = "wan_round_trips"
 	CountLogEntries = "log_entries"
+	// CountWaitTimeouts is the number of waits in a mount that only a timeout has ended.
+	CountWaitTimeouts = "wait_timeouts"
 )
 
 var countedMetrics = []struct {
@@ -29,6 +31,7 @@ var countedMetrics = []struct {
 	{CountFUSERequests, sim.KindMount, "roamfs_mount_fuse_requests_total", nil, 1},
 	{CountRoundTrips, sim.KindNode, "roamfs_link_sent_messages_total", []string{pb.Class_CLASS_DEMAND.String()}, 2},
 	{CountLogEntries, sim.KindNode, "roamfs_raft_applied_entries", nil, 3},
+	{CountWaitTimeouts, sim.KindMount, "roamfs_mount_wait_timeouts_total", nil, 1},
 }
 
 // readCounts omits the keys whose metric no process has, as with an earlier program. Only a gateway has those of links.
