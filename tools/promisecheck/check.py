@@ -38,7 +38,8 @@ class RunningMaximum:
     def __init__(self, points: list[tuple[float, int, Event]]) -> None:
         points.sort(key=lambda point: point[0])
         self.times = [point[0] for point in points]
-        self.maxima = list(itertools.accumulate(points, lambda best, point: point if point[1] > best[1] else best))
+        maxima: Iterator[tuple[float, int, Event]] = itertools.accumulate(points, lambda best, point: point if point[1] > best[1] else best)
+        self.maxima = list(maxima)
 
     def get_before(self, time: float) -> tuple[int, Event | None]:
         index = bisect.bisect_left(self.times, time)

@@ -94,7 +94,8 @@ class Run:
 
     def move_directories(self) -> None:
         """Move random workloads, or one of their entries. The method of the event tells whether the owner had changed since the last move."""
-        generator, recorder, owners = random.Random(self.arguments.seed), Recorder(self.record_directory / "moves.jsonl", ""), {}
+        generator, recorder = random.Random(self.arguments.seed), Recorder(self.record_directory / "moves.jsonl", "")
+        owners: dict[str, str] = {}
         moved = [workload for workload in self.workloads if workload.is_moved]
         while moved and time.monotonic() < self.deadline:
             workload = generator.choice(moved)
@@ -135,7 +136,8 @@ class Run:
         self.recorder.append_event(Event("step", "cluster", method, "", time.monotonic(), time.monotonic(), wrong_answer=explanation))
 
     def inject_faults(self) -> None:
-        injector, pending = FaultInjector(self.cluster, self.recorder, self.generator), []
+        injector = FaultInjector(self.cluster, self.recorder, self.generator)
+        pending: list[str] = []
         while time.monotonic() < self.deadline - 30 and self.arguments.faults:
             time.sleep(self.generator.uniform(6, 14))
             self.wait_for_replicas()

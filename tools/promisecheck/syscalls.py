@@ -92,8 +92,8 @@ def repeat_transfer(transfer: Callable[[int], int], length: int) -> int:
 def splice_range(source: int, source_offset: int, destination: int, destination_offset: int, length: int) -> int:
     reader, writer = os.pipe()
     try:
-        count = os.splice(source, writer, length, offset_src=source_offset)
-        return repeat_transfer(lambda done: os.splice(reader, destination, count - done, offset_dst=destination_offset + done), count)
+        count = os.splice(source, writer, length, offset_src=source_offset)  # type: ignore[attr-defined]  # Debian 12's mypy lacks os.splice.
+        return repeat_transfer(lambda done: os.splice(reader, destination, count - done, offset_dst=destination_offset + done), count)  # type: ignore[attr-defined]  # Debian 12's mypy lacks os.splice.
     finally:
         os.close(reader)
         os.close(writer)
