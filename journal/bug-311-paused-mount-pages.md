@@ -21,6 +21,14 @@ A reply to a READ that it had computed was written after the pause. A pause take
 - A READ of the last page blocked the drop that precedes the marker, so `sendfile` found the old end of file (`paused_mount_keeps_size_during_read.py`). The watchdog now finds that READ among those that it has relayed or cancelled.
   A reply to an interrupt of it, which fails for an ended request, shows that the page is still locked and empty. The history check now excuses only reads that reach the end of the file.
 
+**A pending `SEEK_END`.** The watchdog used to leave the size while the mount was paused before such a reply, whose caller would have read the marker. It now cancels that reply like the one to a READ,
+and the mount handles the request again, after it has lowered the size. The flag that postponed the raise is gone. A caller whose reply was already written has the same 100 ms as before to read the size.
+Without the cancellation, `TestWatchdogCancelsTheReplyToASeekAndRaisesTheSize` gets the marker from `SEEK_END`; with the former code, the size is never raised.
+
+**One cgroup for both.** A service manager freezes and kills a cgroup with all below it, so the watchdog moves to a sibling of the mount's. It stays within the limits of their parent, and does nothing in the topmost cgroup, as in a container.
+Before, `cgroup.freeze` and `cgroup.kill` left the page mapped for the 30 s of `TestWatchdogOutlastsTheCgroupOfItsMount`; now that passes in 0.9 and 0.2 s. Version 1 hierarchies are left alone.
+The watchdog also gets `oom_score_adj` -1000. That is untested: the test machine has no `CAP_SYS_RESOURCE`, so its test is skipped there.
+
 **What remains.**
 
 - Mount and watchdog both stopped or killed: `frozen_mount_and_watchdog_serve_stale_pages.py`. No fix exists that keeps files writable after a machine's crash:
@@ -28,8 +36,8 @@ A reply to a READ that it had computed was written after the pause. A pause take
     with attribute timeouts of 0 and `AUTO_INVAL_DATA`, a new page fault gets the cached byte after `SIGSTOP` and after `SIGKILL`.
   - Only a notification or another process's call drops a page. A timed write by io_uring is no way out, since its workers stop in `get_signal` with their process. A third process can be stopped like the second.
   - So the other mounts would have to wait for this one, which they cannot tell from a crashed or cut-off machine. Each library that a dead workstation had mapped would stay unwritable for good.
-- The watchdog leaves the size while the mount is paused before its reply to a `SEEK_END`, whose caller would get the marker, and while a separate READ follows the last page, whose thread may hold padding. `sendfile` can then find the old end of file.
-  Both follow from the code, and have no script. Cancelling the first reply like that of a READ could end that case, and was not tried.
+- The watchdog leaves the size while a separate READ follows the last page, whose thread may hold padding. `sendfile` can then find the old end of file.
+  That follows from the code, and has no script.
 
 **Cost.** A request that the watchdog has read cannot be interrupted until the mount resumes. Each request of the mount reads two words of shared memory, and has the kernel pin one more page. In three alternating runs on a loaded machine, `BenchmarkSequentialRequests` took 29.8 to 35.4 µs instead of 26.3 to 34.6.
 

@@ -162,12 +162,17 @@ func (relay *Relay) answerReceivedWriteBacks() {
 	}
 }
 
-// CancelPageReads makes the serving process handle again each READ into the page cache of nodeID that it has received and not answered.
-func (relay *Relay) CancelPageReads(nodeID uint64) {
+// AllowCancellation lets Relay.CancelReplies apply to this GETATTR, whose handler must then be able to run again.
+func (request *Request) AllowCancellation() { request.isCancellable = true }
+
+// CancelReplies makes the serving process handle again each request for nodeID that it has received and not answered, if that
+// is a READ into the page cache or has AllowCancellation.
+func (relay *Relay) CancelReplies(nodeID uint64) {
 	for index := range relay.header.receiptCount.Load() {
 		start := &relay.header.receipts[index].start
-		if unique := start.unique.Load(); start.opcode.Load() == OpRead && start.nodeID.Load() == nodeID {
-			start.unique.CompareAndSwap(unique, unique|cancelledBit) // Only the reply to such a READ takes its ID from there.
+		unique, opcode := start.unique.Load(), start.opcode.Load()
+		if (opcode == OpRead || opcode == OpGetattr) && start.nodeID.Load() == nodeID {
+			start.unique.CompareAndSwap(unique, unique|cancelledBit) // Only the reply to such a request takes its ID from there.
 		}
 	}
 }

@@ -342,7 +342,7 @@ func (relay *Relay) takeRequest() error {
 	server.goroutines.Go(func() {
 		defer server.device.orderStates.Delete(&taker.order)
 		defer taker.stopReading()
-		if isPageRead(request) {
+		if isPageRead(request) || request.Opcode == OpGetattr {
 			taker.receiver = relay.acquireReceiver()
 			defer relay.releaseReceiver(taker.receiver)
 			copy(getBytes(&taker.receiver.start), message)

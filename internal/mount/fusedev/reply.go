@@ -22,7 +22,7 @@ func (worker *worker) writeReply(errno syscall.Errno, parts [][]byte) {
 	header := (*fuse.OutHeader)(unsafe.Pointer(&request.output[0]))
 	*header = fuse.OutHeader{Status: -int32(errno), Unique: request.Unique}
 	worker.iovecs = worker.iovecs[:0]
-	isCancellable := isPageRead(request)
+	isCancellable := isPageRead(request) || request.isCancellable
 	if isCancellable {
 		worker.appendPart(header, request.output[:unsafe.Offsetof(header.Unique)])
 		worker.appendPart(header, getBytes(&worker.receiver.start.unique))

@@ -35,6 +35,8 @@ type Request struct {
 	output []byte
 	// isAnswered states that the reply is written or left to Detach.
 	isAnswered bool
+	// isCancellable states that the handler has called AllowCancellation.
+	isCancellable bool
 	// isCancelled states that the relay has made the kernel reject that reply. isQueuing states that RecordQueued is due.
 	isCancelled, isQueuing bool
 	deadline               time.Time

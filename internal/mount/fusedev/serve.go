@@ -64,7 +64,7 @@ type server struct {
 type worker struct {
 	*server
 	request Request
-	// receiver is nil for a relayed request, unless that is a READ into the page cache.
+	// receiver is nil for a relayed request, unless its reply can be cancelled.
 	receiver *receiver
 	// backlog counts the consecutive requests that needed no wait.
 	backlog               int
@@ -175,6 +175,7 @@ func (worker *worker) serveRequest(request *Request) {
 
 func (worker *worker) answerRequest(request *Request) {
 	request.output, request.isAnswered, request.isCancelled, request.onLate = request.output[:outHeaderSize], false, false, nil
+	request.isCancellable = false
 	handle := worker.handle
 	if isWriteBack(request) { // The kernel limits their number, and takeReference may be using the buffer.
 		handle = worker.handleWriteBack

@@ -39,6 +39,8 @@ const (
 	untraceableVariable = "ROAMFS_TEST_UNTRACEABLE"
 	// waitVariable sets Mount.WaitsForHeal.
 	waitVariable = "ROAMFS_TEST_WAIT"
+	// cgroupVariable is the directory of the cgroup that it enters.
+	cgroupVariable = "ROAMFS_TEST_CGROUP"
 	// longLeaseVariable makes each lease outlast the test.
 	longLeaseVariable = "ROAMFS_TEST_LONG_LEASE"
 )
@@ -104,6 +106,11 @@ type Counts struct {
 }
 
 func runDaemon(mountPoint string) error {
+	if cgroup := os.Getenv(cgroupVariable); cgroup != "" {
+		if err := os.WriteFile(filepath.Join(cgroup, "cgroup.procs"), []byte("0"), 0); err != nil {
+			return err
+		}
+	}
 	options := fusedev.Options{Source: "memory", Capabilities: capabilities}
 	if os.Getenv(directReadsVariable) == "" {
 		options.Capabilities |= CachedReadCapabilities

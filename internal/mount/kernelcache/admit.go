@@ -199,7 +199,7 @@ func (grant *Grant) addSizeReader(ctx context.Context, attributes *volume.Attrib
 		return err
 	}
 	grant.cache.updateNode(attributes.ID, func(node *node) {
-		if max(node.pages.recallCount, node.pages.size.raisedAheadAt) <= grant.invalidationCount && node.pages.watchdogSlot.PostponeRaise() {
+		if max(node.pages.recallCount, node.pages.size.raisedAheadAt) <= grant.invalidationCount && !node.pages.watchdogSlot.IsClaimed() {
 			node.pages.size.pendingReplyCount++
 			grant.sizeReader = &sizeReader{attributes.ID, thread}
 		}
@@ -216,11 +216,7 @@ type sizeReader struct {
 	thread uint32
 }
 
-func (pages *pageState) finishPendingReply() {
-	if pages.size.pendingReplyCount--; pages.size.pendingReplyCount == 0 {
-		pages.watchdogSlot.AllowRaise()
-	}
-}
+func (pages *pageState) finishPendingReply() { pages.size.pendingReplyCount-- }
 
 // NeedsFinish reports whether Finish must follow the reply. It then replaces Revoke.
 func (grant *Grant) NeedsFinish() bool { return grant.sizeReader != nil }

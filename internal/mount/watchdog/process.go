@@ -85,7 +85,7 @@ type watcher struct {
 // requestRelay is the part of *fusedev.Relay that the watchdog uses for a file.
 type requestRelay interface {
 	RelayRequests(isNeeded func() bool)
-	CancelPageReads(nodeID uint64)
+	CancelReplies(nodeID uint64)
 	FindPageRead(nodeID, offset uint64) (end uint64)
 }
 
@@ -141,10 +141,11 @@ func (watcher *watcher) dropPadding(slot *sharedSlot, nodeID, offset uint64) {
 	}
 }
 
-// revokeFile raises the size only once the padded pages are dropped, whose zeros would become data.
+// revokeFile raises the size only once the padded pages are dropped, whose zeros would become data. The caller of a
+// GETATTR may read the size after its reply: either that is cancelled, or the caller has had settleDuration since.
 func (watcher *watcher) revokeFile(slot *sharedSlot, deadline clock.Instant) {
 	nodeID, marker := slot.nodeID.Load(), watcher.memory.sizeMarker
-	watcher.relay.CancelPageReads(nodeID)
+	watcher.relay.CancelReplies(nodeID)
 	var isDropped atomic.Bool
 	watcher.revocations.Go(func() {
 		defer isDropped.Store(true)
@@ -154,9 +155,6 @@ func (watcher *watcher) revokeFile(slot *sharedSlot, deadline clock.Instant) {
 		go watcher.relayRequests(func() bool { return !isDropped.Load() && slot.state.Load() < 0 })
 	}
 	watcher.dropPadding(slot, nodeID, slot.paddingOffset.Load())
-	for slot.isRaisePostponed.Load() && slot.state.Load() == makeClaim(deadline, phaseDropping) && !watcher.isStopping.Load() {
-		time.Sleep(settleDuration)
-	}
 	time.Sleep(settleDuration)
 	if slot.state.CompareAndSwap(makeClaim(deadline, phaseDropping), makeClaim(deadline, phaseRaising)) {
 		// These fail only if the kernel no longer has the inode.

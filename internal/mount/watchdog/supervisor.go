@@ -108,6 +108,7 @@ func (supervisor *Supervisor) runProcess(onReady func()) error {
 		return err
 	}
 	supervisor.process.Store(command.Process)
+	supervisor.isolateProcess(command.Process.Pid)
 	defer supervisor.device.GetRelay().RecordExit()
 	output := bufio.NewReader(pipe)
 	firstLine, _ := output.ReadString('\n') // Wait reports why a line is incomplete.

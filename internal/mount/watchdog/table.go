@@ -45,8 +45,6 @@ type sharedSlot struct {
 	nodeID atomic.Uint64
 	// paddingOffset is at most the offset of each page that may be padded with zeros.
 	paddingOffset atomic.Uint64
-	// isRaisePostponed states that a caller will read the size after a reply that is not written yet.
-	isRaisePostponed atomic.Bool
 	// mayHaveStores states that a page can be dirty.
 	mayHaveStores atomic.Bool
 }
@@ -118,7 +116,6 @@ func (table *Table) Arm(slot *Slot, nodeID uint64, expiry clock.Instant) bool {
 		slot.shared.nodeID.Store(nodeID)
 		slot.shared.paddingOffset.Store(math.MaxInt64)
 		slot.shared.mayHaveStores.Store(false)
-		slot.AllowRaise()
 	}
 	state := slot.shared.state.Load()
 	return state >= 0 && slot.shared.state.CompareAndSwap(state, int64(expiry.Add(-claimMargin)))
@@ -172,21 +169,9 @@ func (slot *Slot) IsRaised() bool {
 	return slot.shared != nil && getPhase(slot.shared.state.Load()) >= phaseRaising
 }
 
-// PostponeRaise keeps the watchdog from raising the size until AllowRaise. It returns false if the watchdog has claimed slot.
-func (slot *Slot) PostponeRaise() bool {
-	if slot.shared == nil {
-		return true
-	}
-	slot.shared.isRaisePostponed.Store(true)
-	return slot.shared.state.Load() >= 0
-}
-
-// AllowRaise is the inverse of PostponeRaise.
-func (slot *Slot) AllowRaise() {
-	if slot.shared != nil {
-		slot.shared.isRaisePostponed.Store(false)
-	}
-}
+// IsClaimed reports whether the watchdog has begun to revoke the file of slot. If not, it will cancel the reply to each request
+// for that file which is in progress and has called fusedev.Request.AllowCancellation.
+func (slot *Slot) IsClaimed() bool { return slot.shared != nil && slot.shared.state.Load() < 0 }
 
 // RecordPadding has the watchdog raise the size only after it has dropped the pages from fileSize on, of which one may
 // be padded with zeros. It returns false if the watchdog has claimed slot, and may therefore not wait for them.

@@ -88,7 +88,7 @@ func TestFileIsRevokedOnlyAtTheEndOfItsLatestLease(t *testing.T) {
 		kernel.expectState(t, 1000, 0)
 		watcher.claimSlots(deadline)
 		kernel.expectState(t, 0, testMarker)
-		if table.Arm(slot, testNodeID, 2*testExpiry) || slot.PostponeRaise() || slot.RecordPadding(1) || !slot.IsRaised() || !table.Disarm(slot) {
+		if table.Arm(slot, testNodeID, 2*testExpiry) || !slot.IsClaimed() || slot.RecordPadding(1) || !slot.IsRaised() || !table.Disarm(slot) {
 			t.Error("the slot does not report the revocation")
 		}
 		if !table.Arm(slot, testNodeID, 2*testExpiry) || table.memory.usedCount.Load() != 1 {
@@ -112,11 +112,10 @@ func TestLockedPageDelaysOnlyItselfAndIfPaddedTheSize(t *testing.T) {
 	}
 }
 
-func TestSizeIsNotRaisedWhilePostponedOrAfterDisarm(t *testing.T) {
+func TestSizeIsNotRaisedAfterDisarm(t *testing.T) {
 	runWithArmedFile(t, func(t *testing.T, table *Table, slot *Slot, watcher *watcher, kernel *fakeKernel) {
-		slot.PostponeRaise()
 		watcher.claimSlots(testExpiry)
-		kernel.expectState(t, 0, 0)
+		time.Sleep(settleDuration / 2)
 		if table.Disarm(slot) {
 			t.Error("Disarm reports a raised size")
 		}
@@ -152,6 +151,6 @@ type idleRelay struct{}
 
 func (idleRelay) RelayRequests(func() bool) {}
 
-func (idleRelay) CancelPageReads(uint64) {}
+func (idleRelay) CancelReplies(uint64) {}
 
 func (idleRelay) FindPageRead(uint64, uint64) uint64 { return 0 }
