@@ -16,9 +16,12 @@ A fragment that moves between two remaining sites can escape one scan, so scans 
 
 A node that is down at each renewal has no block. To pass a message, it must start and win an election between two renewals, or after the last one, while the site returns too.
 
+**Wrong guesses.** I took a copy's completeness from its pin, which can be older than the copy, so trees with a copy were listed; the command now counts the references.
+I also skipped retired fragments, but a file is retired once any one of its hard links is in a replaced tree (`TestLossesOfOwnedFragments`).
+
 **Lost directories inside a lost one.** The repair named only the rebuilt parent, since no entry survives. Path pins know some of those names, so it now lists them as `lost`. The other names are stored nowhere.
 
-**Cost.** One scan of the metadata per `site remove`, and three if a handoff or transaction stays open. One atomic load per shard message between sites.
+**Cost.** One scan of the metadata per `site remove`, and three if a handoff or transaction stays open. With 20,100 fragments in 16 shards on loopback and 3 cores, the refused command took 0.09 s, and a whole removal 0.18 s (one run each). One atomic load per shard message between sites.
 
 **Tests.** `TestRetiredSiteIsRemovedOnlyOnceNothingWouldBeLost`, `TestRemovalListsAHandoffThatTheSiteHasNotAcknowledged`, `TestBlockedSiteGetsNoFragment`,
 `TestRemovalFailsIfANodeHasRestartedDuringTheBlock`, `TestRepairNamesLostDirectoriesWhoseParentWasLostToo`, and `operator/move_hides_sealed_bytes_at_other_site --no-move`.

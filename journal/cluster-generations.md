@@ -43,3 +43,6 @@ One command per restored machine, a new cluster file on every workstation, and e
 ## What remains
 
 A majority that missed the restore serves the mounts that missed it too: none of them has seen anything new. Commands cannot tell whether all copies are from one backup; the comparison of histories still judges that.
+
+With `-disk-seeds 10`, seeds 4 and 7 of `TestRandomStartsOfSitesOnOtherMachines` end with a suspended site, on this version and on 10fae959 alike. In seed 4, two rebooted machines have their own disks rejected
+after they have run on copies, which is the symptom of [bug 128](bug-128-disks-rejected-after-copies.md). No restore is involved, so generations do not change it.

@@ -171,13 +171,14 @@ func (recovery *Recovery) countReferences(ctx context.Context, site uint32, root
 // addIfDependent adds the fragment of owner if the sites own it, store bytes of it, or coordinate a change of it. losses may be nil.
 func (losses *lossSet) addIfDependent(owner siteRecord) {
 	record := owner.record
-	isDeleted := len(record.Links) == 0 && record.Fragment != fragment.RootID || record.IsRetired
+	isDeleted := len(record.Links) == 0 && record.Fragment != fragment.RootID
 	if losses == nil || isDeleted {
 		return
 	}
 	isOwned := losses.siteMask&(1<<owner.site) != 0
 	hasRemainingCopy := record.Seal.GetCompleteSites()&^(losses.siteMask|losses.earlierSites) != 0
 	switch {
+	case isOwned && record.IsRetired && len(record.Links) == 1: // A sealed tree has replaced its only name.
 	case isOwned && !hasRemainingCopy:
 		losses.addNames(labelOwned, makeLinkNames(record.Fragment, record.Links)...)
 	case losses.losesBytes(record):

@@ -35,9 +35,11 @@ type SiteBlock struct {
 func (client *Client) BlockSites(ctx context.Context, siteMask uint32) *SiteBlock {
 	block := &SiteBlock{client: client, siteMask: siteMask}
 	block.blockIDs = block.sendToNodes(ctx, siteMask)
-	ctx, block.cancel = context.WithCancel(ctx)
+	// Close interrupts only the pause: a cancelled renewal could reach a node after the end of the block.
+	pauseContext, cancel := context.WithCancel(ctx)
+	block.cancel = cancel
 	block.renewals.Go(func() {
-		for clock.SleepFor(ctx, siteBlockRenewalInterval) == nil {
+		for clock.SleepFor(pauseContext, siteBlockRenewalInterval) == nil {
 			_ = block.Check(ctx) // The next Check returns a lapse again.
 		}
 	})
