@@ -44,6 +44,7 @@ Removing second node IDs altogether was rejected on paper: in a cut, one stalled
 **The top directory of a sealed tree** had attributes without a timeout, so no request preceded its `..`, which lagged by a poll. They now get a timeout only under a lease on the root, which a rename recalls.
 I had rejected that because each walk into a local copy would depend on the owner. That was wrong: a copy has a path pin on the root, which answers in a cut, and a rename must revoke it.
 The price is one GETATTR per tree every 0.5 s, and that a cut-off site without a copy can no longer walk from the open top directory. Serving it anyway would keep the wrong `..` for a rename at a third site.
+One file from each of 100 trees at another site, read by eight threads, took 0.365, 0.372 and 0.372 s at first, against 0.350, 0.364 and 0.350 s. Later passes took 15 to 25 ms, against 15 to 27 ms (Linux 7.3, three cores, alternating).
 
 **What remains (open).**
 

@@ -43,6 +43,15 @@ store a mode, waited 1 s for the lock that the requester held; the requester now
 Linux 7.3, three cores of a busy machine. Two mounts of one site cache 64 missing names, and eight threads on each then make directories of them, in eight rounds:
 with only the first fix, p95 was 2.71 s and six rounds stalled. With the probes it was 0.17 s. With a `chmod` of the directory before every seventh create, the longest call took 5.8 s before the last fix and 1.5 s after it.
 
+| Workload | Before | After |
+|---|---|---|
+| The demo's 1,002 files, alternating with 16208b8 | 3.26, 2.85, 3.32 s at 16208b8 | 2.94, 2.78, 2.59 s |
+| The same `mkdir` calls from three mounts at two sites, 40 ms apart: p95 and longest call, one run | 2.93, 3.56 s at 16208b8 | 1.28, 1.59 s |
+| Creates instead | 0.66, 2.70 s at 16208b8 | 0.61, 0.77 s |
+| Random creates, links, renames and removals in two nested directories from those mounts, 10 ms apart: rounds with a call above 2.5 s | 4 of 10 at 10fae959 | 0 of 10, and the counter at 0 |
+
+The remote mount's eight threads still take the directory's lock in turn, for several round trips each. A mount without root was not run.
+
 ## What remains
 
 - A name that got its timeout under 250 ms ago is probed only after that time, unless a mutation has had the lock since. The kernel does not report when it has processed a reply.
