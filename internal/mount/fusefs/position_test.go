@@ -112,3 +112,15 @@ func TestAppendAfterAnOvertakenOneHasTheTruePosition(t *testing.T) {
 	checkError(t, err)
 	expectPositionAfterAppendFlag(t, file, 5)
 }
+
+func TestAppendThatFollowsARemoteChangeWaitsForItsSize(t *testing.T) {
+	mount := startMount(t, directReadsVariable+"=1", longLeaseVariable+"=1")
+	for name, flags := range map[string]int{"append": os.O_WRONLY, "update": os.O_RDWR} {
+		mount.addFile(name, "")
+		file := mount.openFile(name, flags|os.O_APPEND)
+		for _, content := range []string{"abcde", "abcdefg", "a"} {
+			mount.writeRemotely(name, content)
+			expectAppendPosition(t, file, int64(len(content))+1)
+		}
+	}
+}

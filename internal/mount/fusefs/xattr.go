@@ -89,6 +89,9 @@ func (fs *fileSystem) removeXattr(request request) error {
 		fs.device.WaitForWrites(request.NodeId, math.MaxUint64)
 	}
 	fs.endSplitWrite(request.id)
+	if name.Name == lockXattrName {
+		fs.cache.ServeLockRequest(request.id)
+	}
 	return fs.changeXattr(request, &pb.SetXattr{Name: []byte(name.Name), Remove: true})
 }
 

@@ -35,7 +35,7 @@ func (cache *Cache) InvalidateFragments(fragments []uint64) {
 
 // invalidateNode leaves the steps that may wait to waits.
 func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
-	var hasNames, hasUsers bool
+	var hasNames, hasUsers, hasAppenders bool
 	cache.updateNode(nodeID, func(node *node) {
 		node.contendedUntil, hasNames = getNow().addDuration(contentionDuration), len(node.names) > 0
 		node.sent.recalledExpiry = node.sent.expiry
@@ -44,16 +44,20 @@ func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
 		}
 		node.pages.outdateUnsavedPages()
 		node.pages.recallCount, hasUsers = cache.invalidationCount.Add(1), node.pages.userCount > 0
+		hasAppenders = node.pages.restoration.appenderCount > 0
 		cache.outdateSize(nodeID, &node.pages)
 	})
 	if names := cache.listCachedNames(nodeID); len(names) > 0 {
 		waits.Go(func() error { cache.expireOwnNames(names); return nil })
 	}
 	if hasUsers {
-		waits.Go(func() error { cache.recallFile(nodeID); return nil })
+		waits.Go(func() error { cache.recallFile(nodeID); cache.holdAppends(nodeID); return nil })
 		return
 	}
 	cache.invalidateAttributes(nodeID)
+	if hasAppenders {
+		waits.Go(func() error { cache.holdAppends(nodeID); return nil })
+	}
 	if hasNames {
 		waits.Go(func() error { cache.invalidateDirectory(nodeID); return nil })
 	}

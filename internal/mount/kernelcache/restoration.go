@@ -10,7 +10,7 @@ import (
 
 // The kernel takes the offset of an append, checks it against RLIMIT_FSIZE and derives the descriptor's position
 // from its own size, all without a request. So a file with such a descriptor does not keep the marker, or an old size, until the
-// next read. That takes round trips, for which no append can be made to wait. A lock can, so its grant waits for the true size.
+// next read. That takes round trips. The grant of a lock waits for them, and so does an append under a hold (appendhold.go).
 
 // minRestorationDelay is doubled for each attempt, up to contentionDuration, while only other mounts change the file.
 const minRestorationDelay = 2 * time.Millisecond
@@ -25,6 +25,7 @@ type restorationState struct {
 	// appenderCount counts the handles with O_APPEND.
 	appenderCount int
 	isScheduled   bool
+	holds         holdState
 	// isOutdated states that another mount may have changed the size. It matters only without users, when no recall sets the marker.
 	isOutdated bool
 	// hasLeaseCheck states that checkAppenderLease is scheduled, and hasHadLock that a lock on the file was granted.

@@ -251,6 +251,7 @@ func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) (mu
 		pages.writeCount--
 		write.endPreparation(pages)
 		if hasEffect {
+			pages.restoration.holds.count = 0
 			pages.version.isBuffered, pages.restoration.delay, pages.size.ownChangeCount = true, 0, cache.invalidationCount.Add(1)
 			// An asynchronous write holds the lock only if it was an extension when it was submitted.
 			hasLock := write.hasLock || !pages.size.mayHaveReached(kernelEnd)
@@ -264,7 +265,7 @@ func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) (mu
 		if isMisplaced {
 			pages.addFormerSize(kernelEnd) // The next part of the call starts there.
 			write.Call = &LockedCall{thread: procfs.Thread(write.thread)}
-			pages.size.misplacedAt, pages.size.misplacedCall = getNow(), write.Call
+			pages.size.misplacedAt, pages.size.misplacedCall, pages.restoration.holds.racedAt = getNow(), write.Call, getNow()
 			cache.scheduleRestoration(file, pages)
 		}
 	})
