@@ -11,7 +11,7 @@
 
 The fix of bug 305 first set the marker at each open after a truncation, which added to this bug. Such an open now reads the kernel's size back (`TestOpenAfterATruncationLeavesTheKernelTheTrueSize`).
 
-**Not fixed:** `statx(AT_STATX_DONT_SYNC)`, `FIONREAD`, the position after an append, and `SIGXFSZ`. Their scripts still fail. A lock from the end of an append-only descriptor is still wrong for an untraceable caller. If its start is negative at the outdated size, `flock64_to_posix_lock` returns `EINVAL` before any request (`lock_before_end_is_rejected.py`). The marker would end both, and give each `>>` the risk of `SIGXFSZ`.
+**Not fixed at first** (the last section has what followed): `statx(AT_STATX_DONT_SYNC)`, `FIONREAD`, the position after an append, and `SIGXFSZ`. Their scripts still fail. A lock from the end of an append-only descriptor is still wrong for an untraceable caller. If its start is negative at the outdated size, `flock64_to_posix_lock` returns `EINVAL` before any request (`lock_before_end_is_rejected.py`). The marker would end both, and give each `>>` the risk of `SIGXFSZ`.
 
 ## Why no complete fix exists
 
@@ -25,3 +25,51 @@ On Linux 7.3.0, with the mount process stopped and a file of 100 bytes, `FIONREA
 
 It passed `append_position_is_marker.py` and `append_raises_sigxfsz.py`, which test the first append after one remote change. With two sites 100 ms apart that kept a log open after a burst of appends, 0 of 6 alternating appends
 and 0 of 6 concurrent pairs had exact positions, as without it. Probably the lease was withheld, so that no further recall came. Demanding it would make each append wait for each mount that has the log open, and would help neither case above.
+
+## The true size under a lock, and for idle appenders
+
+A review found the position wrong in plain use, where NFS has it right: 20 of 20 appends under `flock`, and 20 of 20 half a second after the other mount's change if the descriptor had `O_WRONLY`.
+`append_position_is_old_under_lock.py` has three kinds of descriptor, both kinds of lock, a truncation, and three appends per turn.
+
+| Change | Reason |
+|---|---|
+| A lock is granted once the kernel has the true size. That applies to every descriptor. | Nothing announces `RWF_APPEND`, `F_SETFL` or `FIONREAD`. A covered file needs no step. A failure is not reported, since the lock is already held. |
+| A file that has been locked gets no attribute timeout while it is open. | The next marker could otherwise be replaced only after 750 ms. |
+| A recall refreshes the size of a file with only append-only descriptors, whose lease is kept renewed. An overtaken append raises the size at once. | Its size stayed old for good, and each append added to the error. |
+| A write under an exclusive lock takes the write lease, and replaces a marker before it returns. | The first version had only the grant, and the second append of a turn began at the marker. My guess was a write at the owner, which recalls the writer's lease. Excluding those changed nothing: a stack trace showed that acquiring the write lease can recall it too. |
+
+### Without a lock
+
+A change cannot return only after the other kernels have its size, unless the owner keeps a list of appenders beyond their leases and executes each write itself. A buffered append of 0.06 ms would then take two round trips
+whenever any mount has the log open. That was not built. The same order results if the appender waits instead, at the inode's lock, which the attempt above had tried. What it lacked was to demand the lease.
+
+Two sites 40 ms apart, descriptors with `O_WRONLY` / `O_RDWR`, one run each on three cores. *Turns* are 16 appends without a pause. *Log* is four mounts that append at random times. *Stream* counts one mount's appends in 3 s, 1 ms apart, beside an idle appender.
+
+| Option | Turns: exact | Turns: mean ms | Log: mean ms | Stream |
+|---|---|---|---|---|
+| 10fae959 | 1 / 1 | 41 / 48 | 29 / 44 | about 2,400 with `O_WRONLY` |
+| Refresh in the background only | 4 / 1 | 42 / 41 | 42 / 45 | 1,502 / 1,662 |
+| Hold the lock, without a demand | 14 / 5 | 95 / 94 | 64 / 70 | 1,773 / 1,658 |
+| Hold and demand at each recall | 16 / 16 | 134 / 176 | 122 / 125 | 171 / 523 |
+| The same, for at most four recalls in a row | 16 / 16 | 133 / 176 | 101 / 133 | 1,739 / 1,661 |
+| **For at most eight, and not for 5 s after a wrong position** (`kernelcache/appendhold.go`) | 16 / 16 | 131 / 178 | 57 / 65 | 1,482 / 1,579 |
+
+A shared log's appends overlap, so no hold makes their positions exact, and it only tripled their time. The last option notices that by the first wrong position. It remains an attempt and no guarantee: with pauses of 50 ms, one run with `O_RDWR` had 14 of 16,
+for a cause that was not traced. A mount without a lease gets no recall, and so takes no hold. `fcntl` does not take the inode's lock, so `lock_before_end_is_rejected.py` still fails.
+
+### Cost
+
+All changes of this file, of [320](bug-320-rwf-noappend.md) and of [own-size-changes.md](own-size-changes.md) together, with the other changes of that day. Two sites 40 ms apart on three cores of a busy machine, three alternating runs, medians in ms.
+
+| | 10fae959 | Now |
+|---|---|---|
+| Append of 100 bytes | 0.087, 0.071, 0.093 | 0.059, 0.057, 0.064 |
+| `flock` and unlock at the owner's site | 2.5, 2.3, 2.6 | 1.7, 2.0, 2.4 |
+| Save of a new file of 1,000 bytes | 2.1, 1.9, 2.0 | 1.6, 1.7, 2.0 |
+| Save over it, with `O_TRUNC` | 4.5, 4.1, 4.4 | 3.7, 3.7, 6.4 |
+| Two remote mounts in turns: lock, append with `O_WRONLY`, unlock | 133, 129, 132 | 185, 181, 190 |
+| The same with `O_RDWR` | 165, 132, 143 | 187, 189, 222 |
+| The same with a read and an overwrite | 217, 214, 217 | 221, 219, 220 |
+| Appends in turns without a lock or a pause | 43, 43, 43 | 137, 137, 139 |
+| SQLite transactions of two sites in turns (mean) | 578, 555, 575 | 670, 676, 698 |
+| Appends in 3 s beside an idle appender (count) | 2,450, 2,396, 1,670 | 1,610, 1,661, 1,049 |

@@ -56,5 +56,6 @@ A read that finds a large write of its own mount in progress waits for its end. 
 | `stat` and mappings on the writer's own mount see the first parts of a large write, as on ext4 | Not built. The write may be waiting for that page fault. |
 | Zeros past the end | No sound fix: `filemap_splice_read` takes the page and then the size under no lock, and the kernel does not tell who holds a page ([kernel-cache.md](kernel-cache.md)). Debian's 6.12.124 makes direct reads for a direct handle, which ends it without `--cached-reads`. Linux 7.3.0 does not: `sendfile` returned cached bytes while the mount was stopped. No script provokes it. |
 | The marker from a stalled `SEEK_END` | Not fixed. The thread reads the size after the last reply, and without the marker `sendfile` would find a false end once the lease is over. `stalled_seek_returns_marker.py` shows it. Zeros after a stalled append were [345](bug-345-stalled-call-stores-old-size.md). |
-| The old end of file during an append, and old attributes for an instant | Not fixed. `fuse_change_attributes_common` marks the attributes valid before it stores them. For a directory, having the kernel ignore each reply until the old timeout has ended would cover all but SETATTR; that was not built. Three threads made 62 million `fstat` calls during 5,230 changes on 4 busy cores, and got no old link count. |
+| The old end of file during an append | Fixed later: [own-size-changes.md](own-size-changes.md). |
+| Old attributes for an instant | Not fixed. `fuse_change_attributes_common` marks the attributes valid before it stores them. For a directory, having the kernel ignore each reply until the old timeout has ended would cover all but SETATTR; that was not built. Three threads made 62 million `fstat` calls during 5,230 changes on 4 busy cores, and got no old link count. |
 | A hypervisor's pause | [lease-clock.md](lease-clock.md) argues that no system with read leases avoids it. No experiment ran: it needs control of the hypervisor. |
