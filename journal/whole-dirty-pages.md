@@ -25,6 +25,10 @@ So a dirty page differs from the file only by its stores, and by this mount's ow
 | Unsaved writes are discarded | The page would bring some of them back. Its stores now fail with `EIO`; they used to survive. |
 | Another mount's write after a fence | The stores fail as before. Until then a new page showed the queued stores, and would now show their old neighbours too, so it shows only patches that can still be applied. |
 
+The first version trusted that a write drops its pages. It skipped that while a drop of all pages was in progress, which the comparison had made harmless. No existing test noticed.
+`write_back_reverts_write_of_same_mount.py`, written to break the change, had writes reverted within seconds. Such a write now drops its pages too. Before Linux 6.16 a drop also does not wait for a write-back that is
+already queued, so the last 256 finished writes are kept as well. That kernel was not run.
+
 The data version of each page became one per file: the oldest since the last drop of all pages (`kernelcache/origin.go`). The mount keeps nothing per page. Reading an 8 GiB mapping raised its anonymous memory from 616 to 649 MiB.
 
 ## The limit also bounded the dirty pages

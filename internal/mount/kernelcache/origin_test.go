@@ -61,3 +61,16 @@ func TestLargeMappingIsWrittenBackInBatchesAndEarly(t *testing.T) {
 		t.Error("no write-back was started")
 	}
 }
+
+func TestWriteDropsItsPagesWhileAnotherDropHasNotEnded(t *testing.T) {
+	file := openLeasedFile(1 << 20)
+	file.cache.updateNode(file.id, func(node *node) {
+		node.pages.origins.recordFill(filebuffer.PageOrigin{DataVersion: 1}, 1)
+		node.pages.origins.beginDrop() // That has cleared mayExist.
+	})
+	dropCount := file.dropCount.Load()
+	file.cache.BeginWrite(file.id, 0, 0, 1, false).Finish(0, 1)
+	if file.dropCount.Load() == dropCount {
+		t.Error("the write has finished without a drop, so a dirty page can still revert it")
+	}
+}

@@ -64,6 +64,12 @@ func (cache *Cache) postponeWatchdog(file uint64, finished <-chan struct{}) {
 	}
 }
 
+// mayHaveOldPages is mayExist, except that pages which can be dirty count until their drop has ended. A write must not return
+// before that, or their write-back would revert it.
+func (pages *pageState) mayHaveOldPages() bool {
+	return pages.mayExist || len(pages.origins.generations) > 0
+}
+
 // lacksLeaseForStores reports whether file has had a READ that needs the write lease, and the next one would wait for that lease.
 // It can then wait for a recall, so nothing that a recall waits for may wait for it.
 func (cache *Cache) lacksLeaseForStores(file uint64) bool {

@@ -124,7 +124,7 @@ func (write *Write) PrepareWrite() {
 		}
 		pages, write.isPrepared = current, true
 		pages.preparedWrites = append(pages.preparedWrites, write)
-		mustDrop = pages.mayExist && write.requested.start < write.requested.end
+		mustDrop = pages.mayHaveOldPages() && write.requested.start < write.requested.end
 		pages.writeNumber++
 		mustSettle = write.maxEnd > size.paddedSize && (size.hasLastPage || size.droppedAt > size.settledAt)
 		return false
@@ -189,7 +189,7 @@ func (write *Write) Finish(offset uint64, length int) {
 		// The kernel then raises its size to a value that the file never had, or that a later truncation has replaced.
 		isSizeWrong := isMisplaced || write.isWrittenThrough && offset+uint64(length) > pages.size.announced
 		mustRevoke = isSizeWrong && pages.userCount > 0 && !pages.size.isMarked
-		mustDrop = length > 0 && (pages.mayExist || len(pages.fills) > 0)
+		mustDrop = length > 0 && (pages.mayHaveOldPages() || len(pages.fills) > 0)
 	})
 	if mustRevoke {
 		cache.revokeFile(file)

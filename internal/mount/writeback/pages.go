@@ -69,17 +69,20 @@ func (file *mappedFile) beginFill(filled filebuffer.Range) (patches []filebuffer
 }
 
 // finishFill records that the pages of filled have the writes up to writeNumber, so that later stores can replace those bytes. It
-// returns false if a later write overlaps them. The read must then be repeated, because it may or may not have included that write.
+// returns false if a later write in progress overlaps them. The read must then be repeated, because it may or may not have included
+// that write. One that has finished has had the same effect on the caller, by its drop.
 func (file *mappedFile) finishFill(filled filebuffer.Range, writeNumber uint64) (isCurrent bool) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	for _, write := range file.writes {
-		if write.number > writeNumber && write.written.Overlaps(filled) {
+		if write.number > writeNumber && !write.isFinished && write.written.Overlaps(filled) {
 			return false
 		}
 	}
 	for _, write := range file.writes {
-		write.outdated = filebuffer.SubtractRange(write.outdated, filled)
+		if write.written.Overlaps(filled) {
+			write.outdated = filebuffer.SubtractRange(write.outdated, filled)
+		}
 	}
 	if !file.wasFilled && !file.isRemoved {
 		file.wasFilled = true

@@ -68,7 +68,7 @@ type mappedFile struct {
 
 	// mutex guards the rest. It is never held during a request or a notification.
 	mutex sync.Mutex
-	// writes have taken effect, and have not dropped their pages yet. writeCount is the number of the latest write.
+	// writes have taken effect, and may be missing from a page that is written back. writeCount is the number of the latest write.
 	writes     []*Write
 	writeCount uint64
 	// handles are those that can take over a patch.

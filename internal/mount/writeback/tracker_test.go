@@ -188,6 +188,22 @@ func TestWriteBackRevertsNoWriteAndLosesNoStore(t *testing.T) {
 	})
 }
 
+func TestWriteBackThatArrivesAfterAWriteDoesNotRevertIt(t *testing.T) {
+	file := newTestFile(DefaultMaxQueuedBytes, []byte("...."))
+	pages := file.fillPages()
+	pages[0] = 'S'
+	file.applyWrite([]byte("W"), 1).Finish()
+	if file.writeBack(pages); string(file.content) != "SW.." {
+		t.Errorf("the file has %q, expected the store and the write", file.content)
+	}
+	for range 2 * keptWriteCount {
+		file.applyWrite([]byte("W"), 1).Finish()
+	}
+	if writeCount := len(file.findFile(fileID).writes); writeCount > keptWriteCount {
+		t.Errorf("%d writes are kept, expected at most %d", writeCount, keptWriteCount)
+	}
+}
+
 func TestFillThatAWriteOvertakesIsRepeated(t *testing.T) {
 	file := newTestFile(DefaultMaxQueuedBytes, []byte("...."))
 	file.afterRead = sync.OnceFunc(func() { file.applyWrite([]byte("WW"), 0) })

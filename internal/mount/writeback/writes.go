@@ -10,6 +10,9 @@ import (
 // same lock. Those pages lack its bytes. Their stores began before the write returned, so they count as earlier than
 // the write, and its range is removed from their patches.
 
+// keptWriteCount is the number of writes after which a finished one is forgotten.
+const keptWriteCount = 256
+
 // Write is a write of this mount that bypasses the page cache. It implements volume.WriteObserver.
 type Write struct {
 	tracker *Tracker
@@ -20,7 +23,8 @@ type Write struct {
 	number  uint64
 	written filebuffer.Range
 	// outdated has the parts of written whose pages have not been filled since.
-	outdated []filebuffer.Range
+	outdated   []filebuffer.Range
+	isFinished bool
 }
 
 // BeginWrite precedes a write to the file id. Finish must follow.
@@ -43,7 +47,9 @@ func (write *Write) ObserveWrite(written filebuffer.Range) {
 	}
 }
 
-// Finish follows the drop of the written pages. The kernel has then handed over each page that lacks the write.
+// Finish follows the drop of the written pages. The kernel has then handed over each page that lacks the write, except that before
+// Linux 6.16 a drop does not wait for a write-back that is already queued. So the latest writes are kept, which is always
+// right: a page that has not been filled since still lacks them.
 func (write *Write) Finish() {
 	file := write.file
 	if file == nil {
@@ -51,5 +57,9 @@ func (write *Write) Finish() {
 	}
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	file.writes = slices.DeleteFunc(file.writes, func(other *Write) bool { return other == write })
+	write.isFinished = true
+	file.writes = slices.DeleteFunc(file.writes, func(other *Write) bool {
+		mayBeNeeded := file.wasFilled && len(other.outdated) > 0 && file.writeCount-other.number < keptWriteCount
+		return other.isFinished && !mayBeNeeded
+	})
 }
