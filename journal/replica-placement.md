@@ -73,7 +73,10 @@ and frees what all three voters confirm. The old drop held a node-wide lock agai
 | | Before | After |
 |---|---|---|
 | First `ENOSPC` with 3 × 50 and 3 × 200 MiB (`TestUnequalNodesAreFilledByCapacity`) | 40% | 97% |
-| A rack of 3 of 9 nodes is killed and wiped, then another is paused (`TestLossOfARackCausesNoError`) | | No error in 610 saves, all read back |
+| A rack of 3 of 9 nodes is killed and wiped, and then paused (`TestLossOfARackCausesNoError`) | | No error in 610 saves, all read back |
+
+With 3 × 200 and 3 × 800 MiB, the first `ENOSPC` came at 992 of 1,000 MiB for files of 1 MiB, and at 960 and 976 for files of 16 MiB. A rack that was killed or paused during the drain of one of its nodes caused no error; the slowest save took 2.3 s.
+With the first rack paused, `status` failed: it dialled one node after another, for 2 s each. It now dials all after 250 ms.
 
 The first run of the capacity test still gave 40%: it had filled the small nodes in the 1.5 s before the first plan. `sim up` now waits for that balance.
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -26,15 +27,15 @@ func buildRandomContent(index, length int) []byte {
 	return content
 }
 
-// waitForPlacement returns once the only site has no missing or moving replica, and no rack violation.
-func waitForPlacement(t *testing.T, cluster *harness.Cluster, isExpected func(admin.SiteStatus) bool) {
+// waitForPlacement returns once the first site has no missing or moving replica, and no rack violation.
+func waitForPlacement(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()
 	harness.WaitUntil(t, "the replicas are in place", func() error {
 		status, err := operator.RunJSON[admin.Status](t.Context(), harness.Program, "status", cluster.GetPath("vancouver-1"))
 		if err != nil {
 			return err
 		}
-		if site := status.Sites[0]; !site.IsReachable || status.UnderReplicatedShards+site.RebalancingShardCount+len(site.RackViolations) > 0 || !isExpected(site) {
+		if site := status.Sites[0]; !site.IsReachable || status.UnderReplicatedShards+site.RebalancingShardCount+len(site.RackViolations) > 0 {
 			return fmt.Errorf("the status is %+v", site)
 		}
 		return nil
@@ -51,7 +52,6 @@ func TestLossOfARackCausesNoError(t *testing.T) {
 	getPath := func(mount string, index int) string {
 		return cluster.GetPath(mount, fmt.Sprint("shot-", index), "file")
 	}
-	harness.RequireNoError(t, os.Mkdir(cluster.GetPath("vancouver-1", "held"), 0o755))
 	cluster.RunCommand("hold", cluster.GetPath("vancouver-1"), "--at", "vancouver")
 
 	ctx, stopLoad := context.WithCancel(t.Context())
@@ -72,9 +72,9 @@ func TestLossOfARackCausesNoError(t *testing.T) {
 			return nil
 		})
 	}
-	changeRack := func(rack int, actions ...string) {
+	changeFirstRack := func(actions ...string) {
 		var changes errgroup.Group
-		for node := 3*rack + 1; node <= 3*rack+3; node++ {
+		for node := 1; node <= 3; node++ {
 			changes.Go(func() error {
 				for _, action := range actions {
 					if _, err := harness.Program.RunCommand(t.Context(), cluster.GetSimArguments("node", action, sim.FormatProcessID("vancouver", node))...); err != nil {
@@ -87,12 +87,12 @@ func TestLossOfARackCausesNoError(t *testing.T) {
 		harness.RequireNoError(t, changes.Wait())
 	}
 	time.Sleep(time.Second)
-	changeRack(0, "kill")
+	changeFirstRack("kill")
 	time.Sleep(3 * time.Second)
-	changeRack(0, "wipe", "start")
-	waitForPlacement(t, cluster, func(admin.SiteStatus) bool { return true })
+	changeFirstRack("wipe", "start")
+	waitForPlacement(t, cluster)
 	// A rack that loses its power or its switch closes no connection.
-	changeRack(1, "pause")
+	changeFirstRack("pause")
 	time.Sleep(5 * time.Second)
 	stopLoad()
 	harness.RequireNoError(t, writers.Wait())
@@ -104,8 +104,14 @@ func TestLossOfARackCausesNoError(t *testing.T) {
 		harness.RequireNoError(t, harness.CheckContent(getPath("vancouver-2", index), buildRandomContent(index, length)))
 	}
 	t.Logf("%d saves", len(indexes))
-	changeRack(1, "resume")
-	waitForPlacement(t, cluster, func(admin.SiteStatus) bool { return true })
+	// The command dials the paused nodes first.
+	privatePath := filepath.Join(string(cluster.Directory), "private")
+	status, err := operator.RunJSON[admin.Status](t.Context(), harness.Program, "status", "--cluster", privatePath+"/admin.toml", "--cert", privatePath+"/admin.pem")
+	if err != nil || !status.Sites[0].IsReachable || len(status.Sites[0].LeaderlessShards) > 0 {
+		t.Errorf("the status is %+v with the error %v, expected a reachable site with all leaders", status, err)
+	}
+	changeFirstRack("resume")
+	waitForPlacement(t, cluster)
 	cluster.RequireCleanAudit("vancouver-1")
 }
 

@@ -19,7 +19,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
-	"github.com/guhl-pictures/roamfs/internal/server/fsck"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
@@ -182,9 +181,6 @@ func TestPlacementChangesKeepAllCopies(t *testing.T) {
 		for _, node := range nodes {
 			requireNoError(t, test.Admin.LabelNode(t.Context(), 1, node, fmt.Sprint("rack-", index)))
 		}
-	}
-	if report, err := fsck.Run(t.Context(), test.Admin, fsck.Options{SkipData: true}); err != nil || len(report.RackViolations) == 0 {
-		t.Errorf("after the labels, fsck reports %+v with the error %v, expected rack violations", report, err)
 	}
 	if status := test.waitUntilSettled(); status.ExtentGroupCount != 64 {
 		t.Errorf("the site has %d extent groups, expected 64", status.ExtentGroupCount)

@@ -58,12 +58,12 @@ func (node *Node) getSiteCapacity() *pb.Capacity {
 	replicaCount := uint64(len(siteMap.MapGroup.Voters))
 	for _, member := range siteMap.Nodes {
 		if capacity := peers[member.Number].update.GetCapacity(); member.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
-			total.TotalBytes += capacity.GetTotalBytes() / replicaCount
-			total.AvailableBytes += capacity.GetAvailableBytes() / replicaCount
 			total.FragmentCount += capacity.GetFragmentCount()
 			total.FragmentBytes += capacity.GetFragmentBytes() / replicaCount
 		}
 	}
+	total.TotalBytes = sitemap.ComputeDataBytes(siteMap, func(number uint32) uint64 { return peers[number].update.GetCapacity().GetTotalBytes() })
+	total.AvailableBytes = sitemap.ComputeDataBytes(siteMap, func(number uint32) uint64 { return peers[number].update.GetCapacity().GetAvailableBytes() })
 	total.FragmentCount /= max(1, replicaCount)
 	return total
 }

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 )
+
+// dialDelay is how long a call waits for one connection before it also dials the other nodes of the site.
+const dialDelay = 250 * time.Millisecond
 
 // dialer carries calls over the process's own connections.
 type dialer struct {
@@ -35,13 +39,24 @@ func (dialer *dialer) callNode(ctx context.Context, request *pb.AdminRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	getPeer := func(node cluster.Node) *transport.Peer {
+		return dialer.pool.GetPeer(node.Number, config.GetDialAddress(dialer.identity.Site, node.Number), transport.LaneBulk)
+	}
 	firstIndex := dialer.nodeIndex.Load() // Concurrent calls advance nodeIndex too, also those to other sites.
 	for offset := range uint32(len(entrySite.Nodes)) {
 		index := firstIndex + offset
-		node := entrySite.Nodes[int(index)%len(entrySite.Nodes)].Number
-		peer := dialer.pool.GetPeer(node, config.GetDialAddress(dialer.identity.Site, node), transport.LaneBulk)
+		peer := getPeer(entrySite.Nodes[int(index)%len(entrySite.Nodes)])
+		// The nodes of a silent rack then time out together. One after another, they would outlast the call.
+		timer := time.AfterFunc(dialDelay, func() {
+			if peer.GetConn() == nil {
+				for _, node := range entrySite.Nodes {
+					getPeer(node)
+				}
+			}
+		})
 		var encoded []byte
-		if encoded, err = peer.Call(ctx, transport.ServiceAdmin, payload); err == nil {
+		encoded, err = peer.Call(ctx, transport.ServiceAdmin, payload)
+		if timer.Stop(); err == nil {
 			return DecodeResponse(encoded)
 		}
 		var remoteError *transport.RemoteError

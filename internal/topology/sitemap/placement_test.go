@@ -166,3 +166,12 @@ func BenchmarkIdlePlan(b *testing.B) {
 		})
 	}
 }
+
+func TestSiteCapacityOmitsWhatUnequalRacksCannotUse(t *testing.T) {
+	nodeBytes := []uint64{100, 200, 300, 300, 1200, 1200}
+	for rackCount, expected := range map[int]uint64{0: 1100, 2: 1100, 3: 300, 6: 900} {
+		if actual := ComputeDataBytes(buildRackMap(6, rackCount, 1), func(node uint32) uint64 { return nodeBytes[node-1] }); actual != expected {
+			t.Errorf("with %d racks the site holds %d bytes, expected %d", rackCount, actual, expected)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package sitemap
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -38,4 +39,33 @@ func (table RackTable) FindViolation(set *pb.ReplicaSet) (rack string, nodes []u
 		}
 	}
 	return "", nil
+}
+
+// ComputeDataBytes returns the file data whose replicas fit on the active nodes of siteMap, each of which has getNodeBytes for them.
+// Of three racks or more, each stores at most one replica, so the excess of the largest two does not count.
+func ComputeDataBytes(siteMap *pb.SiteMap, getNodeBytes func(node uint32) uint64) uint64 {
+	var totalBytes uint64
+	var domainBytes []uint64
+	rackBytes := map[string]uint64{}
+	for _, node := range siteMap.Nodes {
+		if node.State != pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
+			continue
+		}
+		byteCount := getNodeBytes(node.Number)
+		if totalBytes += byteCount; node.Rack == "" {
+			domainBytes = append(domainBytes, byteCount)
+		} else {
+			rackBytes[node.Rack] += byteCount
+		}
+	}
+	dataBytes := totalBytes / uint64(len(siteMap.MapGroup.Voters))
+	if domainBytes = slices.AppendSeq(domainBytes, maps.Values(rackBytes)); len(rackBytes) == 0 || len(domainBytes) < ReplicaCount {
+		return dataBytes
+	}
+	slices.Sort(domainBytes)
+	for excludedCount := 1; excludedCount < ReplicaCount; excludedCount++ {
+		totalBytes -= domainBytes[len(domainBytes)-excludedCount]
+		dataBytes = min(dataBytes, totalBytes/uint64(ReplicaCount-excludedCount))
+	}
+	return dataBytes
 }
