@@ -66,7 +66,7 @@ Pairs are evened out by exchanges of two replicas, which leave the loads alone. 
 ## Dropping what has moved
 
 Only the sweep freed a group that a node had left, after up to 27 hours, which is too late for a node that is relieved because it is full. `dropLeftGroups` reads the shard's log as soon as the node's groups change,
-and frees what all three voters confirm. The old drop held a node-wide lock against copies, each of which held it for a whole page of up to 8 GiB. A drop count per group replaces it (`dropTracker`).
+and frees what all three voters confirm. The seeded test found that this missed a group that was joined and left within one poll, so a put to another group now causes a pass too. The old drop held a node-wide lock against copies, each of which held it for a whole page of up to 8 GiB. A drop count per group replaces it (`dropTracker`).
 
 ## Measurements and tests
 
@@ -82,3 +82,4 @@ The first run of the capacity test still gave 40%: it had filled the small nodes
 
 The invariant is that no step of a change of placement leaves fewer durable copies, and that no node proves an extent absent that it may have missed. `TestPlacementSurvivesChangesAndFailures` checks the planner against it,
 and `TestPlacementChangesKeepAllCopies` real nodes under load, while the site splits, is labelled, and loses nodes and racks that return with current, empty or old disks. Both were written after the planner's first version.
+The check of absence was at first vacuous, because the nodes closed its connection. Removing the guard from the product showed that; it now fails the test.

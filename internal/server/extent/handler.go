@@ -151,6 +151,7 @@ func (service *Service) storeReplica(put *pb.ExtentPut, run block.Run) error {
 	if err := service.store.Put(&pb.ExtentClaim{Extent: extent, File: claim.File, Fence: claim.Fence}, run, options); err != nil {
 		return err
 	}
+	service.drops.writtenGroups.Store(service.getGroup(extent), true)
 	service.cache.Remove(extent)
 	service.counters.writtenBytes.Add(int64(len(run.Data)))
 	return nil

@@ -94,3 +94,15 @@ func TestCopyThatOverlapsADropDoesNotAdvanceItsCursor(t *testing.T) {
 	requireError(t, copyLog(), nil)
 	requireEqual(t, "has both replicas after rejoining", site.nodes[1].hasReplicas(kept, missed), true)
 }
+
+func TestGroupThatWasJoinedAndLeftBetweenTwoPassesIsDropped(t *testing.T) {
+	t.Parallel()
+	site := startCluster(t, 1, nil).sites[1]
+	extent, service := site.putExtent(100), site.getService(4)
+	requireError(t, service.dropLeftGroups(t.Context()), nil)
+	site.setReplicas(&pb.ExtentReplicaSet{Version: 1, Voters: []uint32{1, 2, 3}, Learners: []uint32{4}})
+	requireError(t, service.CatchUp(t.Context(), service.getGroup(extent.claim.Extent)), nil)
+	site.setReplicas(&pb.ExtentReplicaSet{Version: 2, Voters: []uint32{1, 2, 3}})
+	requireError(t, service.dropLeftGroups(t.Context()), nil)
+	requireEqual(t, "replica count", site.countReplicas(extent), 3)
+}

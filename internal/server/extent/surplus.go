@@ -23,6 +23,8 @@ import (
 type dropTracker struct {
 	mutex      sync.Mutex
 	dropCounts map[uint32]uint64
+	// writtenGroups has the number of each group with a put since the last dropLeftGroups.
+	writtenGroups sync.Map
 	// shardDrops is used only by dropLeftGroups.
 	shardDrops map[uint32]*shardDrop
 }
@@ -73,6 +75,14 @@ func (service *Service) beginDrop(group uint32) (bool, error) {
 // of a shard once after the start and after each change of the node's groups in it, and again while the voters lack a replica.
 func (service *Service) dropLeftGroups(ctx context.Context) (err error) {
 	shardCount := service.config.ShardCount
+	// The node may have joined and left a group since the last call, or a put may have ended after the last pass.
+	for key := range service.drops.writtenGroups.Range {
+		service.drops.writtenGroups.Delete(key)
+		group := key.(uint32)
+		if drop := service.drops.shardDrops[group%shardCount]; drop != nil && !slices.Contains(drop.ownGroups, group) {
+			delete(service.drops.shardDrops, group%shardCount)
+		}
+	}
 	ownGroups, hasOtherGroups := make([][]uint32, shardCount), make([]bool, shardCount)
 	for group := range service.listGroups() {
 		if shard := group % shardCount; extentrpc.IsMember(service.config.Shards.GetReplicas(group), service.config.Node) {

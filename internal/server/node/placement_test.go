@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,8 @@ type placementTest struct {
 	claims []*pb.ExtentClaim
 	// racks has the nodes of each rack.
 	racks [][]uint32
+	// readCount counts the successful reads of the absence check.
+	readCount atomic.Int64
 }
 
 // watchClaims runs check repeatedly until the returned function is called.
@@ -81,15 +84,21 @@ func (test *placementTest) checkCopies(ctx context.Context, nodeCount uint32) er
 
 // newAbsenceCheck returns a check that none of the nodes 1 to nodeCount proves a claim absent.
 func (test *placementTest) newAbsenceCheck(nodeCount uint32) func(context.Context) error {
-	peer := newTestMountWithIdentity(test.Cluster, pki.Identity{Role: pki.RoleNode, Site: 1, Node: 1000, Name: "watcher"})
+	// Only a node may send read_stored.
+	pool, config := test.NewEndpoint(pki.Identity{Role: pki.RoleNode, Site: 1, Node: nodeCount + 1, Name: "watcher"}).NewPool(nil), test.GetConfig(0)
 	return func(ctx context.Context) error {
 		for node := uint32(1); node <= nodeCount; node++ {
 			claim := test.claims[rand.IntN(len(test.claims))]
 			request := extentrpc.NewReadStoredRequest(extentrpc.NewRead(claim.Extent, block.Range{End: 1}, pb.Class_CLASS_DEMAND))
 			ctx, cancel := context.WithTimeout(ctx, time.Second)
-			_, err := peer.extents.CallNode(ctx, node, transport.LaneControl, request, extentrpc.EncodeMessage(request, nil))
+			encoded, err := pool.GetPeer(node, config.GetDialAddress(1, node), extentrpc.LaneRead).Call(ctx, transport.ServiceExtent, extentrpc.EncodeMessage(request, nil)...)
+			if err == nil {
+				_, err = extentrpc.DecodeResponse(request, encoded)
+			}
 			cancel()
-			if errors.Is(err, extentrpc.ErrNotFound) {
+			if err == nil {
+				test.readCount.Add(1)
+			} else if errors.Is(err, extentrpc.ErrNotFound) {
 				return fmt.Errorf("node %d proves the saved extent %v absent", node, block.GetID(claim.Extent))
 			}
 		}
@@ -206,7 +215,9 @@ func TestPlacementChangesKeepAllCopies(t *testing.T) {
 		test.failNodes(random, nodes, backupDirectory, round > 0)
 		test.waitUntilSettled()
 	}
-	stopAbsenceCheck()
+	if stopAbsenceCheck(); test.readCount.Load() == 0 {
+		t.Error("no node has answered the absence check")
+	}
 	files := append(stopLoad(), test.files...)
 	test.mount.verifyFiles(t, files)
 	waitUntilFullyReplicated(t, test.Cluster, len(files))
