@@ -11,6 +11,18 @@ Small writes at the owner had the same flaw once, and were given a recall. Trunc
 
 `splice_misses_truncation_in_progress.py` shows it at 10fae959 on the first try, for `ftruncate` and for `O_TRUNC`: 8,192 bytes, where another mount had read 4,096 and 0.
 
+**The history check itself did not fail again**, so this is the likely cause and not a proved one. These runs used 10fae959 and that seed:
+
+| Run | Operations | Result |
+|---|---|---|
+| The default, on 8 cores, stopped after 5 minutes and 13 of its faults | 323,501 | No wrong answer |
+| `methods` at 2 ms, and twice with `rwf-append`, `mappings` and mount faults at 4 ms, on 3 cores | 50,942 and about 65,000 each | No wrong answer; one run had slow calls |
+| `methods` with 6 clients and pauses of 2 ms, on 8 cores | 129,796 | The search timed out after 20 s for both files that are truncated. The check of a second run did not end. |
+| Three runs with a changed workload: nearly only the truncated file, and few mutations | 96,447 | No violation |
+
+The window needs a second client on the truncating mount whose pages are cached and leased, which the workload's frequent changes seldom allow.
+A search that times out prints the same kind of evidence, also with `splice` reads, so that is a second possible cause of the first failure.
+
 ## Options for a truncation
 
 | Option | Result |
