@@ -34,7 +34,7 @@ The data version of each page became one per file: the oldest since the last dro
 ## The limit also bounded the dirty pages
 
 A notification writes back one page per request, and a fault maps any page that it has not reached. The first version forgot that. The test dirties a mapping at a remote site, cuts the link or pauses the mount,
-and counts the cached pages when the owner's write returns, 3.0 to 3.2 s later. A page then is stale. **The old limit was too high already:** with 60 MiB, 2,400 to 10,400 pages were left in 9 of 10 runs on 3 loaded cores,
+and counts the cached pages when the owner's write returns, 3.0 to 3.2 s later. A page then is stale. **The old limit was too high already:** with 60 MiB, 2,400 to 10,400 pages were left in 7 of 8 runs on 3 loaded cores,
 at 80 to 105 µs per page. Without it the kernel's own limit applies, 1% of its dirty threshold: 248 MiB on this machine.
 
 | Tried | Result |
