@@ -47,6 +47,7 @@ func TestGitCannotPruneAfterRefusal(t *testing.T) {
 		{"git", "open refuse-grandchild", accepted, ""},
 		{"git", "open refuse-starting-child", accepted, ""},
 		{"git", "refuse open", accepted, ""},
+		{"git", "open refuse collect", accepted, ""},
 		{"git", "open refuse remove-head", accepted, ""},
 		{"git", "open refuse", accepted, otherNamespaceSetting},
 		{"smbd", "open refuse", refused, ""},

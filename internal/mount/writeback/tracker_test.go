@@ -182,8 +182,8 @@ func TestWriteBackRevertsNoWriteAndLosesNoStore(t *testing.T) {
 		})
 		dropPage()
 		close(file.leaseGranted)
-		if err := file.WaitForStores(fileID); err != nil || !bytes.Equal(file.content, expected) {
-			t.Fatalf("the file has %v (error %v), expected %v", file.content, err, expected)
+		if err := file.WaitForStores(fileID); err != nil || file.loss != nil || !bytes.Equal(file.content, expected) {
+			t.Fatalf("the file has %v (error %v, loss %v), expected %v", file.content, err, file.loss, expected)
 		}
 	})
 }

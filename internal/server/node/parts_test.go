@@ -182,6 +182,7 @@ func FuzzMessageParsers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_, _ = parseEnvelope(payload, 0)
 		_, _ = decompressPayload(payload)
+		_, _ = decodeMessage(payload)
 		message, err := decodeMountMessage(payload)
 		if err != nil {
 			return

@@ -82,8 +82,11 @@ func TestUndeclaredForkServesInOneBranchAtMost(t *testing.T) {
 				site.startNodes(4, 3)
 				for range 10_000 {
 					site.loop.RunFor(time.Millisecond)
-					if status := site.getStatus(3); status.IsVerified && status.Incarnation == 1 {
-						t.Fatal("the disk of node 3 is confirmed beside the other branch")
+					for _, node := range []uint32{3, 4} {
+						status := site.getStatus(node)
+						if status.IsVerified && status.Incarnation == 1 {
+							t.Fatalf("the disk of node %d is confirmed beside the other branch", node)
+						}
 					}
 				}
 				site.crashNodes(1, 2, 3, 4)

@@ -241,6 +241,30 @@ func TestCopyObeysNoRemovalBeforeItHasServed(t *testing.T) {
 	})
 }
 
+func TestDiskIsRebuiltByALeaderThatNeverMetItsReplacement(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 1)
+		site.waitForConvergence()
+		site.cutNodes([]uint32{2}, 3)
+		original := site.swapDisk(3, NewDisk(), core.DiskAssessment{})
+		site.GetMachine(3).IsSuspended = true // The replacement never serves, so the witness file keeps the original.
+		site.startNodes(3)
+		site.waitUntil("the renewal of node 3", 30*time.Second, func() bool { return site.getStatus(3).IsVerified })
+		site.loop.RunFor(3 * time.Second)
+		site.swapDisk(3, original, currentDisk)
+		site.GetMachine(3).IsSuspended = false
+		site.moveGroup(0, 2, 1, 3)
+		site.waitUntil("node 2 leads", time.Minute, func() bool {
+			holder := site.findLeaseHolder(0)
+			return holder != nil && holder.process.Machine.Node == 2
+		})
+		site.HealLinks()
+		site.startNodes(3)
+		site.waitForConvergence()
+		site.requireFounderIncarnation(1, 2)
+	})
+}
+
 // Node 2 has not met the replacement of node 3, and learns of it from the membership.
 func TestDiskIsRebuiltAfterItsReplacementHasMetOnlyOnePeer(t *testing.T) {
 	for name, placement := range map[string][]uint32{"node 2 leads": {2, 1, 3}, "node 2 follows": {1, 2, 3}} {
