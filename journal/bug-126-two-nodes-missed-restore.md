@@ -14,3 +14,5 @@ took the abandoned one again for its higher version, and passed that on once it 
 
 **Tests.** `TestNodesThatMissedARestoreDoNotConfirmEachOtherBesideAServingSite` fails without the first rule. The second has no test of its own.
 `operator/two_nodes_that_missed_restore_spread_their_map` passed 10 of 10 runs on Linux 7.3.
+
+**Superseded** by [cluster generations](cluster-generations.md). `TestUndeclaredForkServesInOneBranchAtMost` has replaced the tests of the deleted rules.

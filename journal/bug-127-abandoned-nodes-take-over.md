@@ -13,3 +13,5 @@ A majority that was wholly added after the backup is unknown to restored nodes w
 
 **Tests.** `TestNodesThatMissedARestoreYieldToItsLeaderlessSite`. `operator/nodes_that_missed_restore_take_over_leaderless_site` passed with six sets of options on Linux 7.3.
 `TestAddedNodeThatMissedARestoreKeepsItsMapToItself` now restores with the backup's cluster file. With the later one, the added node is rebuilt at once, and would test nothing.
+
+**Superseded** by [cluster generations](cluster-generations.md). `TestUndeclaredForkServesInOneBranchAtMost` has replaced the tests of the deleted rules.

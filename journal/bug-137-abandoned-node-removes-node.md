@@ -19,3 +19,5 @@ so a removed node that starts on a copy waits instead of exiting.
 **Tests.** `TestNodesThatMissedARestoreYieldToTheNodesThatTheyHaveRemoved` and `operator/abandoned_nodes_remove_restored_node` fail without the fix and pass with it, on Linux 7.3.0.
 `TestNodeThatWasDownDuringItsRemovalExitsAtEachStart` covers a real removal. `TestCopyObeysNoRemovalBeforeItHasServed` and
 `TestRestoredNodeObeysNoRemovalOfANodeThatMissedTheRestore` each fail without their condition in `ObeysRemoval`. The third rule has no test of its own.
+
+**Superseded** by [cluster generations](cluster-generations.md). `TestMajorityThatMissedARestoreDisturbsNobody` has replaced the tests of the deleted rules.

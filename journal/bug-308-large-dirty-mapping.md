@@ -10,3 +10,5 @@ One READ waits at most 1 s, because write-backs can be queued behind it. The rev
 **Cost.** Mappings of files that are open for reading and writing keep 64 MiB in the page cache, in all. Larger ones are read again, from the mount's block cache if it has them. Overwriting 256 MiB through a mapping took 5.5 to 6.5 s, against 2.3 to 6.5 s before (three alternating runs on a loaded machine).
 
 **Tests.** `TestStoreIntoAPageAboveTheLimitSurvivesAnotherMountsWrite` and `TestStoresAboveTheQueueLimitDelayReadsAndSurviveACut` replace the two cases that expected these losses.
+
+**Superseded** by [whole dirty pages](whole-dirty-pages.md), which has no limit of 64 MiB, and so no test of that limit.

@@ -11,7 +11,7 @@
 
 The fix of bug 305 first set the marker at each open after a truncation, which added to this bug. Such an open now reads the kernel's size back (`TestOpenAfterATruncationLeavesTheKernelTheTrueSize`).
 
-**Not fixed at first** (the last section has what followed): `statx(AT_STATX_DONT_SYNC)`, `FIONREAD`, the position after an append, and `SIGXFSZ`. Their scripts still fail. A lock from the end of an append-only descriptor is still wrong for an untraceable caller. If its start is negative at the outdated size, `flock64_to_posix_lock` returns `EINVAL` before any request (`lock_before_end_is_rejected.py`). The marker would end both, and give each `>>` the risk of `SIGXFSZ`.
+**Not fixed at first** (the last section has what followed): `statx(AT_STATX_DONT_SYNC)`, `FIONREAD`, the position after an append, and `SIGXFSZ`. Their scripts still failed. A lock from the end of an append-only descriptor is still wrong for an untraceable caller. If its start is negative at the outdated size, `flock64_to_posix_lock` returns `EINVAL` before any request (`lock_before_end_is_rejected.py`). The marker would end both, and give each `>>` the risk of `SIGXFSZ`.
 
 ## Why no complete fix exists
 
@@ -59,7 +59,7 @@ for a cause that was not traced. A mount without a lease gets no recall, and so 
 
 ### Cost
 
-All changes of this file, of [320](bug-320-rwf-noappend.md) and of [own-size-changes.md](own-size-changes.md) together, with the other changes of that day. Two sites 40 ms apart on three cores of a busy machine, three alternating runs, medians in ms.
+All changes of this file, of [320](bug-320-rwf-noappend.md) and of [own-size-changes.md](own-size-changes.md) together, with the unrelated changes of format version 4 until then. Two sites 40 ms apart on three cores of a busy machine, three alternating runs, medians in ms.
 
 | | 10fae959 | Now |
 |---|---|---|

@@ -18,7 +18,7 @@ New permissions now end the ordering, so `link` can still fail beside them.
 
 **What remains.** The mount cannot see a thread outside its PID namespace, and takes its call as ended with the reply. Taking the inode's lock would tell, but starts a thread and two lookups for each such removal. That was not built.
 
-**Tests.** `TestKernelIgnoresALinkCountThatOvertakesAnUnlink`. `link_misses_file_after_stalled_unlink.py` stalls the thread, and failed before the fix and passes after it, also with `--rename`. It still fails with `--untraceable`.
+**Tests.** `TestKernelIgnoresALinkCountThatOvertakesAnUnlink`. `link_misses_file_after_stalled_unlink.py` stalls the thread, and failed before the fix and passes after it, also with `--rename`. It still failed with `--untraceable`.
 
 ## The inode's lock in place of the thread's state
 

@@ -7,3 +7,5 @@
 **Fix.** It unmounts only if `statfs` reports a dead connection. The tests run the unit's command without systemd.
 
 **Tests** (Linux 7.3): `TestMountUnitRemovesOnlyADeadMount`; `clients/failed_unit_start_aborts_live_mount`.
+
+**Superseded:** the unit [no longer unmounts](stopped-mount.md). `TestMountUnitNeverUncoversTheDirectoryBelow` has replaced the test.

@@ -12,3 +12,5 @@ A request to delete a link to a directory that is gone already still reports tha
 **Cost.** One descriptor per handle of a link.
 
 **Test** (Linux 7.3.0-fc-v892): `clients/samba_second_deletion_of_link_fails`.
+
+**Reverted** with its script: the module now [refuses `DELETE` access through a link](bug-738-samba-link-under-old-name.md).

@@ -18,7 +18,7 @@ as with `nolock=1` or the VFS `unix-dotfile`, or of a restore with `cp`. Refusin
 **Test** (Linux 7.3.0-fc-v892): `clients/sqlite_undoes_commit_after_mount_restart`, also with `--sigterm` and `--immediate`. `--untraceable` is an expected failure.
 
 **Open regression; no fix was tried.** The tester of the last changes (a model) showed on Linux 7.3.0 that the check takes a second running mount for a former one. A process with one database open through both
-then cannot commit without `fcntl` locks. The fix stays, because the old bug lost commits. `clients/former_mount_check_fails_live_mounts` is the expected failure.
+then cannot commit without `fcntl` locks. The fix stays, because the old bug lost commits. `clients/former_mount_check_fails_live_mounts` was the expected failure.
 
 ## The regression is fixed
 

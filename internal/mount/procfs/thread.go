@@ -1,9 +1,8 @@
 // Package procfs reads the state of the thread that has made a FUSE request. Each read fails if the thread has
 // ended or is in another PID namespace, or if the process lacks the permission.
 //
-// Any handler may read "status". Most other files
-// need the process's mmap_lock or exec_update_lock, which a page fault, munmap(2) or execve(2) holds until its request is answered.
-// journal/proc-locks.md lists the locks of each file.
+// Any handler may read "status". Most other files need the process's mmap_lock or exec_update_lock, which a page fault,
+// munmap(2) or execve(2) holds until its request is answered. journal/proc-locks.md lists the locks of each file.
 package procfs
 
 import (
