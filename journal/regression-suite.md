@@ -13,7 +13,7 @@ existed, but each took minutes, covered one path and had nothing to compare with
 |---|---|---|
 | One cluster per program, or one per trial | A start takes 1.2 s, and the root then lacks its lease for 2 s after the trial's `mkdir`. For 150 trials that adds 8 minutes (calculated). | One per program. The trials' directories are made at the start. An idle cluster's background work affects both programs, because the order alternates. |
 | How to measure an old Go client | The driver's own client cannot speak an old wire format. A proxy in the old program would add a pipe round trip to calls of 5 µs. | Each program runs the client cases itself, as `bench trial`. The price is that both must mean the same work by a name. Mount cases always use the new program's workload. |
-| A case that the old program fails | Fail the run, or leave the case out. | Shown as not compared. A new feature's case must not break the comparison, and 10fae959 does not finish `mount/creates` in a minute. |
+| A case that the old program fails | Fail the run, or leave the case out. | Shown as not compared. A new feature's case must not break the comparison, and an old program's bug can end a trial by its timeout of a minute. |
 | The statistic | Ratio of medians; median of each round's ratio. | The latter, since the machine drifts between rounds. |
 | Noise at a limit of 1.2 | Nine rounds of everything take 18 minutes. | Three rounds, and nine for a case above the limit. No sample is dropped. |
 | A timeout for the slowest call | It varies too much to have a ratio. | Only printed. All cases are closed loops, so a stall shows in their time. |
@@ -29,6 +29,11 @@ A wrong guess: the failover would be too noisy for a ratio. With one save in eac
 
 The first set-up wrote each tree with 32 threads. That took 50 s for 600 files on 10fae959, with no lookup before the creates: another sample of its stall, which the
 existing script had not shown. The set-up now has one writer per directory, and `creates` and `frames` keep the parallel cases.
+
+## The first comparison
+
+ccf7e74e, with the first fixes of format 4, against 300e277e on that VM, in 423 s: no measurement was above 1.09. `mount/creates` fell from 30.3 (19.5 to 33.0) s to 0.83 s,
+`mount/frames` from 3.3 s to 1.3 s, and the large mapping's stores from 1.26 s to 1.00 s. The suite has no case yet for appends by two sites in turn, which those fixes made slower.
 
 ## Counts
 
