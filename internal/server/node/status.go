@@ -56,14 +56,17 @@ func (node *Node) getCapacity() *pb.Capacity {
 func (node *Node) getSiteCapacity() *pb.Capacity {
 	siteMap, peers, total := node.watcher.GetMap(), node.announcer.getPeers(), &pb.Capacity{}
 	replicaCount := uint64(len(siteMap.MapGroup.Voters))
+	totalBytes, availableBytes := map[uint32]uint64{}, map[uint32]uint64{}
 	for _, member := range siteMap.Nodes {
-		if capacity := peers[member.Number].update.GetCapacity(); member.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
+		capacity := peers[member.Number].update.GetCapacity()
+		if capacity.GetTotalBytes() > 0 && member.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
+			totalBytes[member.Number], availableBytes[member.Number] = capacity.GetTotalBytes(), capacity.GetAvailableBytes()
 			total.FragmentCount += capacity.GetFragmentCount()
 			total.FragmentBytes += capacity.GetFragmentBytes() / replicaCount
 		}
 	}
-	total.TotalBytes = sitemap.ComputeDataBytes(siteMap, func(number uint32) uint64 { return peers[number].update.GetCapacity().GetTotalBytes() })
-	total.AvailableBytes = sitemap.ComputeDataBytes(siteMap, func(number uint32) uint64 { return peers[number].update.GetCapacity().GetAvailableBytes() })
+	total.TotalBytes = sitemap.ComputeDataBytes(siteMap, totalBytes)
+	total.AvailableBytes = sitemap.ComputeDataBytes(siteMap, availableBytes)
 	total.FragmentCount /= max(1, replicaCount)
 	return total
 }

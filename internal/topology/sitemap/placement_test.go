@@ -168,10 +168,22 @@ func BenchmarkIdlePlan(b *testing.B) {
 }
 
 func TestSiteCapacityOmitsWhatUnequalRacksCannotUse(t *testing.T) {
-	nodeBytes := []uint64{100, 200, 300, 300, 1200, 1200}
+	nodeBytes := map[uint32]uint64{1: 100, 2: 200, 3: 300, 4: 300, 5: 1200, 6: 1200}
 	for rackCount, expected := range map[int]uint64{0: 1100, 2: 1100, 3: 300, 6: 900} {
-		if actual := ComputeDataBytes(buildRackMap(6, rackCount, 1), func(node uint32) uint64 { return nodeBytes[node-1] }); actual != expected {
+		if actual := ComputeDataBytes(buildRackMap(6, rackCount, 1), nodeBytes); actual != expected {
 			t.Errorf("with %d racks the site holds %d bytes, expected %d", rackCount, actual, expected)
 		}
+	}
+}
+
+func TestRackThatHasNotReportedDoesNotLimitTheCapacity(t *testing.T) {
+	siteMap, nodeBytes := buildRackMap(6, 3, 1), map[uint32]uint64{}
+	for _, node := range siteMap.Nodes {
+		if node.Rack != siteMap.Nodes[0].Rack {
+			nodeBytes[node.Number] = 300
+		}
+	}
+	if actual := ComputeDataBytes(siteMap, nodeBytes); actual != 400 {
+		t.Errorf("got %d bytes, expected a third of the 1200 of the other racks", actual)
 	}
 }

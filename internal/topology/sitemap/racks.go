@@ -41,18 +41,20 @@ func (table RackTable) FindViolation(set *pb.ReplicaSet) (rack string, nodes []u
 	return "", nil
 }
 
-// ComputeDataBytes returns the file data whose replicas fit on the active nodes of siteMap, each of which has getNodeBytes for them.
+// ComputeDataBytes returns the file data whose replicas fit on the active nodes of siteMap, each of which has nodeBytes for them.
+// It omits a node that nodeBytes lacks: as a rack of 0 bytes, one that has not reported would limit the site to 0.
 // Of three racks or more, each stores at most one replica, so the excess of the largest two does not count.
-func ComputeDataBytes(siteMap *pb.SiteMap, getNodeBytes func(node uint32) uint64) uint64 {
+func ComputeDataBytes(siteMap *pb.SiteMap, nodeBytes map[uint32]uint64) uint64 {
 	var totalBytes uint64
 	var domainBytes []uint64
 	rackBytes := map[string]uint64{}
 	for _, node := range siteMap.Nodes {
-		if node.State != pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
+		byteCount, isKnown := nodeBytes[node.Number]
+		if !isKnown || node.State != pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
 			continue
 		}
-		byteCount := getNodeBytes(node.Number)
-		if totalBytes += byteCount; node.Rack == "" {
+		totalBytes += byteCount
+		if node.Rack == "" {
 			domainBytes = append(domainBytes, byteCount)
 		} else {
 			rackBytes[node.Rack] += byteCount
