@@ -95,8 +95,12 @@ type RaftMembership struct {
 	// needs_both_voters is set while two voters remain of three, of which the third lost its disk. Every
 	// majority then includes both, even for a candidate that still uses the previous membership.
 	NeedsBothVoters bool `protobuf:"varint,3,opt,name=needs_both_voters,json=needsBothVoters,proto3" json:"needs_both_voters,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// incoming_voter and outgoing_voter are the replica IDs of two voters while one replaces the other, and 0 otherwise.
+	// The membership is then joint: a quorum is a majority of the voters without the first, and of those without the second.
+	IncomingVoter uint64 `protobuf:"varint,4,opt,name=incoming_voter,json=incomingVoter,proto3" json:"incoming_voter,omitempty"`
+	OutgoingVoter uint64 `protobuf:"varint,5,opt,name=outgoing_voter,json=outgoingVoter,proto3" json:"outgoing_voter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMembership) Reset() {
@@ -148,6 +152,20 @@ func (x *RaftMembership) GetNeedsBothVoters() bool {
 		return x.NeedsBothVoters
 	}
 	return false
+}
+
+func (x *RaftMembership) GetIncomingVoter() uint64 {
+	if x != nil {
+		return x.IncomingVoter
+	}
+	return 0
+}
+
+func (x *RaftMembership) GetOutgoingVoter() uint64 {
+	if x != nil {
+		return x.OutgoingVoter
+	}
+	return 0
 }
 
 // RaftReplicaState is stored atomically with the rows of a replica.
@@ -1639,12 +1657,14 @@ const file_multiraft_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x03 \x01(\bR\tisLearner\"\x8b\x01\n" +
+	"is_learner\x18\x03 \x01(\bR\tisLearner\"\xd9\x01\n" +
 	"\x0eRaftMembership\x12,\n" +
 	"\amembers\x18\x01 \x03(\v2\x12.roamfs.RaftMemberR\amembers\x12\x1f\n" +
 	"\vnext_serial\x18\x02 \x01(\rR\n" +
 	"nextSerial\x12*\n" +
-	"\x11needs_both_voters\x18\x03 \x01(\bR\x0fneedsBothVoters\"\xa6\x02\n" +
+	"\x11needs_both_voters\x18\x03 \x01(\bR\x0fneedsBothVoters\x12%\n" +
+	"\x0eincoming_voter\x18\x04 \x01(\x04R\rincomingVoter\x12%\n" +
+	"\x0eoutgoing_voter\x18\x05 \x01(\x04R\routgoingVoter\"\xa6\x02\n" +
 	"\x10RaftReplicaState\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +

@@ -46,6 +46,8 @@ func (m *RaftMembership) CloneVT() *RaftMembership {
 	r := new(RaftMembership)
 	r.NextSerial = m.NextSerial
 	r.NeedsBothVoters = m.NeedsBothVoters
+	r.IncomingVoter = m.IncomingVoter
+	r.OutgoingVoter = m.OutgoingVoter
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*RaftMember, len(rhs))
 		for k, v := range rhs {
@@ -604,6 +606,16 @@ func (m *RaftMembership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutgoingVoter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutgoingVoter))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.IncomingVoter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncomingVoter))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.NeedsBothVoters {
 		i--
@@ -1971,6 +1983,12 @@ func (m *RaftMembership) SizeVT() (n int) {
 	if m.NeedsBothVoters {
 		n += 2
 	}
+	if m.IncomingVoter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IncomingVoter))
+	}
+	if m.OutgoingVoter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutgoingVoter))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2719,6 +2737,44 @@ func (m *RaftMembership) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsBothVoters = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncomingVoter", wireType)
+			}
+			m.IncomingVoter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IncomingVoter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingVoter", wireType)
+			}
+			m.OutgoingVoter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutgoingVoter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6186,6 +6242,44 @@ func (m *RaftMembership) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsBothVoters = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncomingVoter", wireType)
+			}
+			m.IncomingVoter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IncomingVoter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingVoter", wireType)
+			}
+			m.OutgoingVoter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutgoingVoter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

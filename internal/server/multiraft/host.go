@@ -83,6 +83,7 @@ type Config struct {
 	IsReadyToVote  func(group uint32) bool
 	GetLogLimit    func() int64
 	MayRebalance   func() bool
+	AreInSameRack  func(first, second uint32) bool
 	GetConditions  func() health.Conditions
 	OnHealthChange func(*pb.Degradation)
 	OnWriteFailure diskio.FailureHandler
@@ -162,7 +163,7 @@ func (host *Host) recoverNode(config Config) error {
 	host.node, err = core.NewNode(core.Config{
 		Node: config.Node, Peers: config.Peers, InitialGroups: config.InitialGroups, IsReadyToVote: config.IsReadyToVote, Logger: config.Logger,
 		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance, GetConditions: config.GetConditions, OnHealthChange: config.OnHealthChange,
-		AssessDisk: config.AssessDisk, OnDurable: config.OnDurable, OnIdentityChange: config.OnIdentityChange,
+		AssessDisk: config.AssessDisk, OnDurable: config.OnDurable, OnIdentityChange: config.OnIdentityChange, AreInSameRack: config.AreInSameRack,
 		IsSiteAdmitted: config.IsSiteAdmitted, HasCurrentPlacements: config.HasCurrentPlacements, NeedsAdmission: config.NeedsAdmission, MayElect: config.MayElect,
 		NewApplication: func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
 	}, core.Environment{Now: clock.Now, TickOrigin: clock.GetTickOrigin(), Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)

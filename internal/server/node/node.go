@@ -269,7 +269,7 @@ func (node *Node) openHost(config *Config) (err error) {
 	}
 	node.host, err = multiraft.Open(multiraft.Config{
 		Node: node.number, Directory: filepath.Join(config.DataDirectory, raftDirectoryName),
-		Peers: node.listSiteNodes(), InitialGroups: initialGroups, Network: node.lan, GetLogLimit: node.getLogLimit,
+		Peers: node.listSiteNodes(), InitialGroups: initialGroups, Network: node.lan, GetLogLimit: node.getLogLimit, AreInSameRack: node.areInSameRack,
 		NewApplication: node.startApplication, IsReadyToVote: node.learners.isReadyToVote, MayRebalance: node.mayRebalance, Logger: node.logger,
 		GetConditions: node.health.getConditions, OnHealthChange: node.announceHealth, OnWriteFailure: node.health.handleWriteFailure,
 		AssessDisk: node.evidence.assessDisk, OnDurable: node.evidence.recordPosition, OnIdentityChange: func() { sendWakeup(node.announcer.wake) },

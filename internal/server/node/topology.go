@@ -195,6 +195,13 @@ func (node *Node) applyPlacements(siteMap *pb.SiteMap) {
 	}
 }
 
+// areInSameRack is multiraft.Config.AreInSameRack.
+func (node *Node) areInSameRack(first, second uint32) bool {
+	siteMap := node.watcher.GetMap()
+	rack := sitemap.FindNode(siteMap, first).GetRack()
+	return rack != "" && rack == sitemap.FindNode(siteMap, second).GetRack()
+}
+
 // refreshIdentity runs on the announcer's goroutine, after each change that the Raft host reports.
 func (node *Node) refreshIdentity() {
 	identity := node.host.GetIdentityStatus()

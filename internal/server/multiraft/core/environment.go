@@ -48,6 +48,8 @@ type Config struct {
 	// MayRebalance delays the return of a leadership to its preferred node. The rules of IsReadyToVote
 	// apply. nil means true.
 	MayRebalance func() bool
+	// AreInSameRack selects the voter that a learner replaces. The rules of IsReadyToVote apply. nil means false.
+	AreInSameRack func(first, second uint32) bool
 	// GetConditions and OnHealthChange connect the node's health.Detector. The rules of IsReadyToVote
 	// apply. Each may be nil.
 	GetConditions  func() health.Conditions

@@ -79,9 +79,10 @@ func (node *Node) handleHealthChange(degradation *pb.Degradation) {
 	}
 }
 
-// isFitToLead reports whether remote is a voter that is caught up and not degraded.
+// isFitToLead reports whether remote is a voter that stays, is caught up and is not degraded.
 func (current *leader) isFitToLead(remote *follower) bool {
-	return !remote.member.IsLearner && remote.readySince != 0 && !current.node.health.IsPeerDegraded(getNode(remote.member.ReplicaId))
+	isOutgoing := remote.member.ReplicaId == current.replica.group.state.Membership.OutgoingVoter
+	return !remote.member.IsLearner && !isOutgoing && remote.readySince != 0 && !current.node.health.IsPeerDegraded(getNode(remote.member.ReplicaId))
 }
 
 // leaveDegradedNode starts a transfer if any voter is fit to lead. The groups of a node spread over those voters.

@@ -228,19 +228,15 @@ func (node *Node) isContested() (isContested bool) {
 // maySuspectReplicaStart keeps an old disk from forming a majority with a voter that has fallen behind, while the
 // voter that knows better is silent. A majority of suspect disks is a restore, which the site's admission judges.
 func (node *Node) maySuspectReplicaStart(group *Group) bool {
-	voters, confirmedCount, suspectCount := listVoterNodes(group.state.Membership), 0, 0
-	for _, number := range voters {
-		if number == node.config.Node {
-			confirmedCount, suspectCount = confirmedCount+1, suspectCount+1
-		} else if remote := node.getPeer(number); remote.hasConfirmedFromDisk() {
-			if confirmedCount++; remote.verdict.IsDiskSuspect {
-				suspectCount++
-			}
-		}
+	isUnconfirmed := func(number uint32) bool {
+		return number != node.config.Node && !node.getPeer(number).hasConfirmedFromDisk()
+	}
+	isSuspect := func(number uint32) bool {
+		return number == node.config.Node || !isUnconfirmed(number) && node.getPeer(number).verdict.IsDiskSuspect
 	}
 	// A peer that has crashed may have forgotten the last positions.
-	isConfirmedByAll := confirmedCount == len(voters) && !node.identity.disk.IsBehind
-	return isConfirmedByAll || 2*suspectCount > len(voters) || slices.ContainsFunc(node.peers, func(remote *peer) bool {
+	isConfirmedByAll := !slices.ContainsFunc(listVoterNodes(group.state.Membership), isUnconfirmed) && !node.identity.disk.IsBehind
+	return isConfirmedByAll || hasQuorum(group.state.Membership, isSuspect) || slices.ContainsFunc(node.peers, func(remote *peer) bool {
 		return remote.hasConfirmed() && slices.Contains(remote.verdict.LedGroups, group.number)
 	})
 }

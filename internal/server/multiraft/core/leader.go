@@ -229,25 +229,42 @@ func (current *leader) receiveHeartbeatReply(reply *pb.RaftHeartbeatReply) {
 
 // updateLease derives the lease and the quorum deadline from the replies of the current voters.
 func (current *leader) updateLease() {
-	confirmedTime := current.getMajorityTime(func(remote *follower) clock.Instant { return remote.confirmedTime })
+	confirmedTime := current.getQuorumTime(func(remote *follower) clock.Instant { return remote.confirmedTime })
 	if confirmedTime == 0 {
 		current.replica.group.lease.Store(nil)
 		return
 	}
 	current.replica.group.lease.Store(&leaderLease{current.term, confirmedTime.Add(LeaseDuration)})
-	replyTime := current.getMajorityTime(func(remote *follower) clock.Instant { return remote.replyTime })
+	replyTime := current.getQuorumTime(func(remote *follower) clock.Instant { return remote.replyTime })
 	current.quorumDeadline = max(current.quorumDeadline, replyTime.Add(quorumTimeout))
 }
 
-// getMajorityTime returns the latest time that a majority of the voters has reached. The leader
-// counts with the current time.
-func (current *leader) getMajorityTime(getTime func(*follower) clock.Instant) clock.Instant {
-	times := append(make([]clock.Instant, 0, 8), current.node.now)
-	for _, remote := range current.followers {
-		if !remote.member.IsLearner {
-			times = append(times, getTime(remote))
+// getQuorumTime returns the latest time that a quorum has reached. The leader counts with the current time.
+func (current *leader) getQuorumTime(getTime func(*follower) clock.Instant) clock.Instant {
+	membership := current.replica.group.state.Membership
+	getMajorityTimeWithout := func(excludedID uint64) clock.Instant {
+		times := make([]clock.Instant, 0, 8)
+		if current.replica.id != excludedID {
+			times = append(times, current.node.now)
 		}
+		for _, remote := range current.followers {
+			if !remote.member.IsLearner && remote.member.ReplicaId != excludedID {
+				times = append(times, getTime(remote))
+			}
+		}
+		slices.Sort(times)
+		return times[(len(times)-1)/2]
 	}
-	slices.Sort(times)
-	return times[(len(times)-1)/2]
+	quorumTime := getMajorityTimeWithout(membership.OutgoingVoter)
+	if isJoint(membership) {
+		quorumTime = min(quorumTime, getMajorityTimeWithout(membership.IncomingVoter))
+	}
+	return quorumTime
+}
+
+// hasQuorumWith reports whether the leader and the followers for which isCounted is true are a quorum of membership.
+func (current *leader) hasQuorumWith(membership *pb.RaftMembership, isCounted func(*follower) bool) bool {
+	return hasQuorum(membership, func(number uint32) bool {
+		return number == current.node.config.Node || isCounted(current.findFollower(number))
+	})
 }

@@ -45,13 +45,48 @@ func removeMember(membership *pb.RaftMembership, replicaID uint64) {
 	membership.Members = slices.DeleteFunc(membership.Members, func(member *pb.RaftMember) bool { return member.ReplicaId == replicaID })
 }
 
+func isJoint(membership *pb.RaftMembership) bool { return membership.OutgoingVoter != 0 }
+
+// listVoterIDs includes both the incoming and the outgoing voter.
+func listVoterIDs(membership *pb.RaftMembership) (replicaIDs []uint64) {
+	for _, member := range membership.GetMembers() {
+		if !member.IsLearner {
+			replicaIDs = append(replicaIDs, member.ReplicaId)
+		}
+	}
+	return replicaIDs
+}
+
+// hasQuorum reports whether the voters for which isCounted is true can elect and commit.
+func hasQuorum(membership *pb.RaftMembership, isCounted func(node uint32) bool) bool {
+	hasMajorityWithout := func(excludedID uint64) bool {
+		voterCount, count := 0, 0
+		for _, member := range membership.Members {
+			if member.IsLearner || member.ReplicaId == excludedID {
+				continue
+			}
+			voterCount++
+			if isCounted(getNode(member.ReplicaId)) {
+				count++
+			}
+		}
+		return 2*count > voterCount
+	}
+	return hasMajorityWithout(membership.IncomingVoter) && hasMajorityWithout(membership.OutgoingVoter)
+}
+
 func buildConfState(membership *pb.RaftMembership) *raftpb.ConfState {
 	confState := &raftpb.ConfState{AutoLeave: new(false)}
 	for _, member := range membership.Members {
 		if member.IsLearner {
 			confState.Learners = append(confState.Learners, member.ReplicaId)
-		} else {
+			continue
+		}
+		if member.ReplicaId != membership.OutgoingVoter {
 			confState.Voters = append(confState.Voters, member.ReplicaId)
+		}
+		if isJoint(membership) && member.ReplicaId != membership.IncomingVoter {
+			confState.VotersOutgoing = append(confState.VotersOutgoing, member.ReplicaId)
 		}
 	}
 	return confState
@@ -84,7 +119,22 @@ func decodeMembership(entry *raftpb.Entry) *pb.RaftMembership {
 }
 
 // applyMembership passes the differences between two memberships to the library and returns next.
+// A change that enters or leaves a joint membership changes nothing else.
 func (local *replica) applyMembership(previous, next *pb.RaftMembership) *pb.RaftMembership {
+	if isJoint(previous) {
+		local.raft.ApplyConfChange(&raftpb.ConfChangeV2{}) // The empty change removes the outgoing voter.
+		return next
+	}
+	if isJoint(next) {
+		local.raft.ApplyConfChange(&raftpb.ConfChangeV2{
+			Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(),
+			Changes: []*raftpb.ConfChangeSingle{
+				{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(next.IncomingVoter)},
+				{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(next.OutgoingVoter)},
+			},
+		})
+		return next
+	}
 	applyChange := func(changeType raftpb.ConfChangeType, member *pb.RaftMember) {
 		local.raft.ApplyConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(member.ReplicaId)})
 	}

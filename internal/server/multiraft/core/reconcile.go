@@ -8,8 +8,14 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// reconcileMembers takes the next step toward the placement. Each step changes at most one voter and
-// starts after the previous one is applied, so the majorities of any two memberships in use overlap.
+// minJointVoterCount is the smallest number of voters that survives the loss of one. Fewer voters gain nothing from a joint membership.
+const minJointVoterCount = 3
+
+// reconcileMembers takes the next step toward the placement. Each step adds or removes at most one voter, or enters or leaves
+// a joint membership. It starts after the previous one is applied, so the quorums of any two memberships in use overlap.
+//
+// Invariant: a group that survives the loss of a rack before and after a move survives it at each step. A fourth voter
+// would break that: two of the four can share a rack. In a joint membership, the two voters that stay are a quorum.
 func (current *leader) reconcileMembers() {
 	local := current.replica
 	if local.group.state.AppliedIndex < current.membershipIndex || current.transferTarget != nil {
@@ -30,6 +36,14 @@ func (current *leader) reconcileMembers() {
 // planMembership returns the next membership, or nil if no change is needed or possible now.
 func (current *leader) planMembership(placement []uint32) *pb.RaftMembership {
 	membership := current.replica.group.state.Membership.CloneVT()
+	if membership.OutgoingVoter == current.replica.id {
+		return nil // The next leader removes this replica.
+	}
+	if isJoint(membership) {
+		removeMember(membership, membership.OutgoingVoter)
+		membership.IncomingVoter, membership.OutgoingVoter = 0, 0
+		return membership
+	}
 	for _, remote := range current.followers {
 		if current.planMember(membership, remote, placement) {
 			return membership
@@ -51,7 +65,7 @@ func (current *leader) planMembership(placement []uint32) *pb.RaftMembership {
 func (current *leader) planMember(membership *pb.RaftMembership, remote *follower, placement []uint32) bool {
 	member, number := remote.member, getNode(remote.member.ReplicaId)
 	isPlaced := len(placement) == 0 || slices.Contains(placement, number)
-	oldVoterCount := len(buildConfState(membership).Voters)
+	oldVoterCount := len(listVoterIDs(membership))
 	switch {
 	case current.hasLostDisk(remote):
 		removeMember(membership, member.ReplicaId)
@@ -60,15 +74,43 @@ func (current *leader) planMember(membership *pb.RaftMembership, remote *followe
 		}
 	case isPlaced && member.IsLearner && remote.readySince != 0:
 		findMember(membership, member.ReplicaId).IsLearner = false
+		outgoingID := current.selectOutgoingVoter(number, placement)
+		if outgoingID != 0 && oldVoterCount >= minJointVoterCount {
+			membership.IncomingVoter, membership.OutgoingVoter = member.ReplicaId, outgoingID
+		}
 	case !isPlaced && (member.IsLearner || current.hasPlacedVoters(placement) && current.hasActiveMajorityWithout(remote)):
 		removeMember(membership, member.ReplicaId)
 	default:
 		return false
 	}
-	if voterCount := len(buildConfState(membership).Voters); voterCount != oldVoterCount {
+	if voterCount := len(listVoterIDs(membership)); voterCount != oldVoterCount {
 		membership.NeedsBothVoters = voterCount == 2 && current.hasLostDisk(remote)
 	}
 	return true
+}
+
+// selectOutgoingVoter returns the replica ID of the voter that the learner on incomingNode replaces, or 0 if all voters are placed.
+// There is a choice if the placement has changed again before the group reached it. A voter in the learner's rack comes
+// first, because the two would share that rack otherwise. An inactive voter comes next.
+func (current *leader) selectOutgoingVoter(incomingNode uint32, placement []uint32) uint64 {
+	unplacedIDs := slices.DeleteFunc(listVoterIDs(current.replica.group.state.Membership), func(replicaID uint64) bool {
+		return len(placement) == 0 || slices.Contains(placement, getNode(replicaID))
+	})
+	if len(unplacedIDs) == 0 {
+		return 0
+	}
+	areInSameRack := current.node.config.AreInSameRack
+	getPriority := func(replicaID uint64) int {
+		switch number := getNode(replicaID); {
+		case areInSameRack != nil && areInSameRack(number, incomingNode):
+			return 2
+		case replicaID != current.replica.id && !current.isActive(current.findFollower(number)):
+			return 1
+		default:
+			return 0
+		}
+	}
+	return slices.MaxFunc(unplacedIDs, func(left, right uint64) int { return getPriority(left) - getPriority(right) })
 }
 
 // hasLostDisk reports that the node of remote has a newer incarnation, so remote never acts again.
@@ -85,25 +127,24 @@ func (current *leader) hasPlacedVoters(placement []uint32) bool {
 }
 
 func (current *leader) hasActiveMajorityWithout(excluded *follower) bool {
-	voterCount, activeCount := 1, 1
-	for _, remote := range current.followers {
-		if remote != excluded && !remote.member.IsLearner {
-			voterCount++
-			if current.isActive(remote) {
-				activeCount++
-			}
-		}
-	}
-	return 2*activeCount > voterCount
+	remaining := current.replica.group.state.Membership.CloneVT()
+	removeMember(remaining, excluded.member.ReplicaId)
+	return current.hasQuorumWith(remaining, current.isActive)
 }
 
 // moveLeadership transfers to the preferred node once that has been healthy for rebalanceDelay. A
-// leader that is itself to be removed transfers to any placed voter, which then removes it.
+// leader that is itself to be removed transfers to any voter that stays, which then removes it.
 func (current *leader) moveLeadership(placement []uint32) {
+	membership := current.replica.group.state.Membership
 	isLeaving := !slices.Contains(placement, current.node.config.Node) && current.hasPlacedVoters(placement)
-	for index, number := range placement {
+	candidates := placement
+	if membership.OutgoingVoter == current.replica.id {
+		// The placement may have changed since the group entered the joint membership.
+		isLeaving, candidates = true, slices.Concat(placement, listVoterNodes(membership))
+	}
+	for index, number := range candidates {
 		remote := current.findFollower(number)
-		if remote == nil || remote.readySince == 0 || !isLeaving && !current.isFitToLead(remote) {
+		if remote == nil || remote.member.IsLearner || remote.readySince == 0 || !isLeaving && !current.isFitToLead(remote) {
 			continue
 		}
 		mayRebalance := current.node.config.MayRebalance

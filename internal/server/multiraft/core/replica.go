@@ -104,6 +104,9 @@ func (local *replica) newRawNode() *raft.RawNode {
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
 		Logger:                    raftLogger,
+		// The library cannot decode a membership, and would drop the entry that leaves a joint one.
+		// reconcileMembers proposes one change at a time.
+		DisableConfChangeValidation: true,
 	})
 	if err != nil {
 		panic(fmt.Errorf("start replica of group %d: %w", local.group.number, err))

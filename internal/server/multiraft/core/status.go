@@ -122,7 +122,7 @@ func (local *replica) getStatus() GroupStatus {
 	status := GroupStatus{
 		Group: local.group.number, HasReplica: true, IsLearner: local.isLearner(), IsLeader: local.leader != nil,
 		Term: local.term, CommitIndex: local.commitIndex, AppliedIndex: local.group.state.AppliedIndex, RefusesEntries: local.refusesEntries(),
-		VoterIDs: buildConfState(local.group.state.Membership).Voters, DurableVoterIDs: buildConfState(local.durableMembership).Voters,
+		VoterIDs: listVoterIDs(local.group.state.Membership), DurableVoterIDs: listVoterIDs(local.durableMembership),
 	}
 	for _, stored := range local.group.state.Membership.Members {
 		member := Member{Node: getNode(stored.ReplicaId), Incarnation: stored.Incarnation, IsLearner: stored.IsLearner}
@@ -142,8 +142,13 @@ func describeMembers(membership *pb.RaftMembership) []string {
 	var descriptions []string
 	for _, member := range membership.Members {
 		description := fmt.Sprint(getNode(member.ReplicaId))
-		if member.IsLearner {
+		switch {
+		case member.IsLearner:
 			description += "(learner)"
+		case member.ReplicaId == membership.IncomingVoter:
+			description += "(incoming)"
+		case member.ReplicaId == membership.OutgoingVoter:
+			description += "(outgoing)"
 		}
 		descriptions = append(descriptions, description)
 	}

@@ -196,10 +196,8 @@ func (node *Node) sendVerdict(remote *peer, request *pb.RaftEnvelope, isOutdated
 }
 
 func listVoterNodes(membership *pb.RaftMembership) (nodes []uint32) {
-	for _, member := range membership.GetMembers() {
-		if !member.IsLearner {
-			nodes = append(nodes, getNode(member.ReplicaId))
-		}
+	for _, replicaID := range listVoterIDs(membership) {
+		nodes = append(nodes, getNode(replicaID))
 	}
 	return nodes
 }
@@ -207,16 +205,9 @@ func listVoterNodes(membership *pb.RaftMembership) (nodes []uint32) {
 // hasMajorityWithout counts only heartbeats since the current run of excluded first asked. Two voters that
 // stopped together would otherwise each be told that the other is there.
 func (current *leader) hasMajorityWithout(excluded *peer) bool {
-	voterCount, activeCount := 1, 1
-	for _, remote := range current.followers {
-		if !remote.member.IsLearner {
-			voterCount++
-			if getNode(remote.member.ReplicaId) != excluded.node && current.isActive(remote) && remote.confirmedTime > excluded.firstRequestTime {
-				activeCount++
-			}
-		}
-	}
-	return 2*activeCount > voterCount
+	return current.hasQuorumWith(current.replica.group.state.Membership, func(remote *follower) bool {
+		return getNode(remote.member.ReplicaId) != excluded.node && current.isActive(remote) && remote.confirmedTime > excluded.firstRequestTime
+	})
 }
 
 func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAccepted bool) {

@@ -29,6 +29,7 @@ type checkedSite struct {
 	delaysRebalancing bool
 	commandCount      uint64
 	commandPadding    int
+	description       string // starts the message of a failure
 }
 
 type checkedGroup struct {
@@ -109,7 +110,7 @@ func (application *chainApplication) proposeCommand() {
 func newCheckedSite(test *testing.T, seed uint64, nodeCount, groupCount uint32) *checkedSite {
 	site := &checkedSite{test: test, loop: NewLoop(seed), isReadyToVote: true}
 	config := Config{
-		NewApplication: site.newApplication, OnStart: site.setPlacements,
+		NewApplication: site.newApplication, OnStart: site.setPlacements, AreInSameRack: areInSameRack,
 		IsReadyToVote: func(_, _ uint32) bool { return site.isReadyToVote },
 		MayRebalance:  func() bool { return !site.delaysRebalancing },
 	}
@@ -149,7 +150,7 @@ func (site *checkedSite) replaceLogTime(_ []string, attribute slog.Attr) slog.At
 
 func (site *checkedSite) failTest(format string, arguments ...any) {
 	site.test.Helper()
-	site.test.Fatalf("at %v: "+format, append([]any{site.loop.GetElapsedTime()}, arguments...)...)
+	site.test.Fatalf("%sat %v: "+format, append([]any{site.description, site.loop.GetElapsedTime()}, arguments...)...)
 }
 
 func (site *checkedSite) newApplication(process *Process, group *core.Group) core.Application {

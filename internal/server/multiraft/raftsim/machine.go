@@ -69,6 +69,7 @@ func (machine *Machine) Start() error {
 		IsSiteAdmitted: func() bool { return !machine.IsSuspended },
 		NeedsAdmission: func(uint32) bool { return machine.NeedsAdmission },
 		MayRebalance:   site.config.MayRebalance,
+		AreInSameRack:  site.config.AreInSameRack,
 		GetConditions:  func() health.Conditions { return machine.Conditions },
 		OnHealthChange: func(degradation *pb.Degradation) { machine.Degradation = degradation },
 	}
