@@ -61,7 +61,7 @@ Pairs are evened out by exchanges of two replicas, which leave the loads alone. 
 - **Capacities** are the nodes' usable bytes, recorded for all nodes at once when their proportions drift by 10%. Weights within 5% count as equal.
   One test on a shared disk got 256 groups for five nodes, probably from the outdated capacities of its dead nodes. Only live nodes decide a split now.
 - **A learner and a voter in one rack** are unavoidable with three racks. A put needs three of the four, so the loss of that rack blocks it until the learner is cancelled. That took 5 s, and a put is refused after 4. It now takes 1.5 s.
-- Not solved: Raft changes one voter at a time, so a moving shard has four voters for a few round trips, two of which may share a rack. Joint consensus would close that.
+- A moving shard had four voters, two of which could share a rack. [Joint consensus](joint-membership.md) has closed that.
 
 ## Dropping what has moved
 

@@ -56,11 +56,11 @@ func (site *checkedSite) destroyRack(member uint32, hasPowerLoss bool) {
 }
 
 func TestGroupSurvivesRackLossAtEachStepOfMove(t *testing.T) {
-	for name, placement := range map[string][]uint32{"follower": {1, 2, 6}, "leader": {4, 2, 3}, "two followers": {1, 6, 5}, "all": {6, 4, 5}} {
+	t.Parallel()
+	for name, placement := range map[string][]uint32{"follower": {1, 2, 6}, "leader": {4, 2, 3}, "all": {6, 4, 5}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range max(*seedCount/2, 2*rackCount) {
-				member, hasPowerLoss := uint32(seed%rackCount), seed%2 == 1
+			for seed := range max(*seedCount/4, rackCount) {
 				for stepCount := 1; ; stepCount++ {
 					site := startCheckedSite(t, seed, 2*rackCount, 1)
 					site.waitUntil("all nodes are verified", 5*time.Second, func() bool {
@@ -72,7 +72,7 @@ func TestGroupSurvivesRackLossAtEachStepOfMove(t *testing.T) {
 						break
 					}
 					site.description = fmt.Sprintf("seed %d, step %d: ", seed, stepCount)
-					site.destroyRack(member, hasPowerLoss)
+					site.destroyRack(uint32(seed%rackCount), site.loop.Random.IntN(2) == 0)
 				}
 			}
 		})

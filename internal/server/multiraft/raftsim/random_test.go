@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-var seedCount = flag.Uint64("seeds", 12, "number of seeds of TestRandomFaults")
+var seedCount = flag.Uint64("seeds", 12, "number of seeds of TestRandomFaults; the rack test runs a quarter of them")
 
 // faultInjector draws faults of any kind and number, but loses at most one disk at a time.
 type faultInjector struct {

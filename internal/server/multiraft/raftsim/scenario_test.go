@@ -305,7 +305,7 @@ func TestSurvivorsLearnOfRemovalFromRemovedNode(t *testing.T) {
 			groups := site.getStatus(1).Groups
 			return len(groups) == 1 && len(groups[0].Members) == 3 && groups[0].Members[2].Node == 4
 		})
-		// Nodes 2 and 4 stop before they hear that the removal is committed, so they count four voters.
+		// Nodes 2 and 4 stop before they hear that the removal is committed, so they still need node 1 or 3.
 		site.GetMachine(2).Crash()
 		site.GetMachine(4).Crash()
 		site.waitUntil("node 3 has deleted its replica", 5*time.Second, func() bool { return len(site.getStatus(3).Groups) == 0 })
