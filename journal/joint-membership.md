@@ -36,5 +36,6 @@ The loss of that rack still delays such puts until the learner is cancelled, aft
 ## Tests
 
 `TestGroupSurvivesRackLossAtEachStepOfMove` in `raftsim` destroys each rack after each change of any replica's applied or stored membership, with and without a power loss of the other racks.
-It fails on the previous code. The tests also fail if the lease counts one majority, if a restart forgets the outgoing majority, if the rack is ignored in the choice of the outgoing voter,
+It fails on the previous code, and passes with 60 seeds. `TestRandomFaults` passes with 3,000.
+The tests also fail if the lease counts one majority, if a restart forgets the outgoing majority, if the rack is ignored in the choice of the outgoing voter,
 or if an outgoing leader relies on the placement to transfer.
