@@ -15,7 +15,7 @@ var layerRanks = map[string]int{
 }
 
 // protocolDependencies are the only packages of this module, apart from its own layer, that the protocol may import.
-var protocolDependencies = []string{"internal/base/clock", "internal/base/kv", "internal/rpc/pb"}
+var protocolDependencies = []string{"internal/base/clock", "internal/base/format", "internal/base/kv", "internal/rpc/pb", "internal/rpc/schema"}
 
 // inputOutputPackages, and the packages below them, do I/O.
 var inputOutputPackages = []string{"os", "net", "io/ioutil", "github.com/cockroachdb/pebble"}
