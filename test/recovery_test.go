@@ -207,7 +207,18 @@ func TestExtentsOfRemovedSiteAreListedAndNeverReadAsZeros(t *testing.T) {
 	}
 	cluster.RunSimCommand("site", "destroy", "london")
 	const label = "has bytes only at the site: "
-	requireRefusedRemoval(t, cluster, "--accept-loss", label+`"/shot/cached"`, label+`"/shot/large"`, label+`"/shot/link"`)
+	losses := listRefusedLosses(t, cluster, "--accept-loss")
+	expectedLosses := []string{label + `"/shot/cached"`, label + `"/shot/large"`, label + `"/shot/link"`}
+	if len(losses) < len(expectedLosses) { // The copy that was in progress continues from tokyo's cache, and can end before the scan.
+		expectedLosses = expectedLosses[1:]
+		location, err := harness.Program.LocateSubtree(t.Context(), cluster.GetPath("vancouver-1", "shot/cached"))
+		if err != nil || !location.HasAllBytesAt("vancouver") {
+			t.Fatalf("the list %q omits shot/cached, whose location is %+v with error %v", losses, location, err)
+		}
+	}
+	if !slices.Equal(losses, expectedLosses) {
+		t.Fatalf("got the list %q, expected %q", losses, expectedLosses)
+	}
 	harness.RequireNoError(t, removeSite(t, cluster, "london"))
 
 	requireRepair(t, cluster, "tokyo-1", repairOutput{Incomplete: []string{"/shot/large", "/shot/link"}})

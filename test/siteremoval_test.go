@@ -15,13 +15,19 @@ import (
 // requireRefusedRemoval runs "site remove london" without --accept-loss.
 func requireRefusedRemoval(t *testing.T, cluster *harness.Cluster, expectedCause string, expectedLines ...string) {
 	t.Helper()
+	if difference := cmp.Diff(expectedLines, listRefusedLosses(t, cluster, expectedCause)); difference != "" {
+		t.Fatalf("the list differs (-expected +actual):\n%s", difference)
+	}
+}
+
+// listRefusedLosses returns the lines of a removal of london that must fail with expectedCause.
+func listRefusedLosses(t *testing.T, cluster *harness.Cluster, expectedCause string) []string {
+	t.Helper()
 	output, err := runSiteRemove(t, cluster, "london")
 	if err == nil || !strings.Contains(err.Error(), expectedCause) {
 		t.Fatalf("the removal gave %v, expected %q", err, expectedCause)
 	}
-	if difference := cmp.Diff(expectedLines, strings.Split(strings.TrimSpace(string(output)), "\n")); difference != "" {
-		t.Fatalf("the list differs (-expected +actual):\n%s", difference)
-	}
+	return strings.Split(strings.TrimSpace(string(output)), "\n")
 }
 
 func TestRetiredSiteIsRemovedOnlyOnceNothingWouldBeLost(t *testing.T) {
