@@ -39,3 +39,8 @@ The loss of that rack still delays such puts until the learner is cancelled, aft
 It fails on the previous code, and passes with 60 seeds. `TestRandomFaults` passes with 3,000.
 The tests also fail if the lease counts one majority, if a restart forgets the outgoing majority, if the rack is ignored in the choice of the outgoing voter,
 or if an outgoing leader relies on the placement to transfer.
+
+## Cost
+
+None that is measurable. A seventh node's 85 moves of empty shards took 16.3, 16.1 and 16.1 s before, and 15.8, 15.1 and 15.7 s after, with 255 membership changes each time
+(alternating runs on two cores of a loaded machine).
