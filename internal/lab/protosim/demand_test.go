@@ -49,3 +49,30 @@ func TestDemandedLeaseOutlivesItsGrantAmongWriters(t *testing.T) {
 		return nil
 	})
 }
+
+func TestDemandWithRequestsReleaseDelaysNoWriter(t *testing.T) {
+	for _, site := range []uint32{1, 2} {
+		runScenario(t, func(sim *simulation) {
+			sim.startCluster(topology{siteCount: 2, shardCount: 1})
+			_, file := sim.startMount(1, largeCacheBytes).createPopulated("directory")
+			appender := sim.startMount(site, largeCacheBytes)
+			sim.waitForSettlement()
+			// More appends would move the file to the appender's site, so each measurement has three.
+			measureAppend := func(requestsRelease bool) time.Duration {
+				shortest := time.Hour
+				for range 3 {
+					appender.runTask(func() {
+						appender.readFragment(file, query{isUncached: true, needsLease: true, requestsRelease: requestsRelease})
+						start := sim.loop.GetElapsedTime()
+						appender.expectSuccess("the append", appender.appendThrough(file))
+						shortest = min(shortest, sim.loop.GetElapsedTime()-start)
+					})
+				}
+				return shortest
+			}
+			if optional, required := measureAppend(true), measureAppend(false); required-optional < 10*time.Millisecond {
+				sim.reportViolation("an append took %v with requests_release and %v without, expected a difference of 10ms", optional, required)
+			}
+		})
+	}
+}

@@ -173,6 +173,10 @@ func TestRequestedReleaseFencesNoSilentWriter(t *testing.T) {
 				if _, err := reader.session.Call(t.Context(), message); !errors.Is(err, syscall.EBUSY) {
 					sim.reportViolation("the read returned %v, expected EBUSY", err)
 				}
+				demand := query{isUncached: true, needsLease: true, requestsRelease: true}.convertQuery(files[0])
+				if _, err := reader.session.Read(t.Context(), files[0], demand); !errors.Is(err, syscall.EBUSY) {
+					sim.reportViolation("the read with needs_lease returned %v, expected EBUSY", err)
+				}
 			})
 			sim.runFor(4 * lease.Duration)
 			sim.requireWriter(files[0], writer)

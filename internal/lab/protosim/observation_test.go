@@ -12,9 +12,9 @@ import (
 
 // query selects what a read returns besides the inode. A file's content is always included.
 type query struct {
-	name                                                             string
-	list                                                             bool
-	isUncached, isPrefetch, needsLease, isExact, isWalk, isLocalOnly bool
+	name                                                                              string
+	list                                                                              bool
+	isUncached, isPrefetch, needsLease, requestsRelease, isExact, isWalk, isLocalOnly bool
 }
 
 // view is the result of a read. inode may be nil for a query with a name.

@@ -16,7 +16,7 @@ import (
 func (asked query) convertQuery(id uint64) holder.Query {
 	return holder.Query{
 		Name: asked.name, List: asked.list, Content: !fragment.IsDirectory(id), Uncached: asked.isUncached,
-		NeedsLease: asked.needsLease, IsExact: asked.isExact, IsWalk: asked.isWalk, IsLocalOnly: asked.isLocalOnly,
+		NeedsLease: asked.needsLease, RequestsRelease: asked.requestsRelease, IsExact: asked.isExact, IsWalk: asked.isWalk, IsLocalOnly: asked.isLocalOnly,
 	}
 }
 

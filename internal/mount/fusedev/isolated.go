@@ -8,6 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// startSlots is a semaphore for the threads that are being isolated. That step is serial, so a burst of calls must queue before
+// each has a thread. A slot is released before the call begins, so its holder waits for no request.
+var startSlots = make(chan struct{}, 8)
+
 // UseOwnMount calls use, which may make system calls on the mount, on a thread that shares no descriptor
 // table with the process and has no descriptor of the device. If the process is killed during such a call,
 // the connection therefore ends, and with it the call. A descriptor that use opens is valid only within it.
@@ -24,9 +28,11 @@ func (device *Device) UseOwnRoot(use func(rootPath string) error) error {
 func (device *Device) runIsolated(usesClone bool, use func(rootPath string) error) error {
 	result := make(chan error, 1)
 	go func() {
+		startSlots <- struct{}{}
 		runtime.LockOSThread()
 		if unix.Gettid() == unix.Getpid() { // The runtime never ends the main thread.
 			defer runtime.UnlockOSThread()
+			<-startSlots
 			result <- device.runIsolated(usesClone, use)
 			return
 		}
@@ -36,6 +42,7 @@ func (device *Device) runIsolated(usesClone bool, use func(rootPath string) erro
 			rootPath, err = device.isolateThread(usesClone)
 			return err
 		})
+		<-startSlots
 		if err == nil && usesClone && rootPath == device.mountPoint {
 			err = device.useRoot(func(root int) error { return use(formatDescriptorPath(root)) })
 		} else if err == nil {

@@ -102,7 +102,7 @@ func (backend *memoryBackend) AcquireReadLease(ctx context.Context, file uint64)
 	return err
 }
 
-func (backend *memoryBackend) PrefetchReadLease(ctx context.Context, file uint64) error {
+func (backend *memoryBackend) PrefetchReadLease(ctx context.Context, file uint64, _ volume.LeaseUrgency) error {
 	_, err := backend.GetAttributes(ctx, file)
 	return err
 }

@@ -62,6 +62,9 @@ func (cache *Cache) holdAppends(file uint64) {
 		if cache.isDisabled.Load() || !node.pages.admitHold() {
 			return
 		}
+		if state.current == nil && !cache.slots.tryAcquireHold() {
+			return
+		}
 		if isNew = state.current == nil; isNew {
 			state.current = &appendHold{released: make(chan struct{})}
 			node.openCount++ // The state must outlive a concurrent close.
@@ -82,7 +85,7 @@ func (cache *Cache) holdAppends(file uint64) {
 			return !hold.isTaken && !pages.hasLockedRequest()
 		}
 	})
-	go cache.finishHold(file, hold)
+	go func() { cache.finishHold(file, hold); cache.slots.releaseHold(lockWait) }()
 }
 
 // finishHold releases hold after one attempt to fetch the size that follows its latest recall.
@@ -106,7 +109,7 @@ func (cache *Cache) finishHold(file uint64, hold *appendHold) {
 func (cache *Cache) demandSize(file uint64) {
 	time.Sleep(minRestorationDelay) // The recall is acknowledged first.
 	// This fails instead of fencing a silent writer.
-	if cache.backend.PrefetchReadLease(context.Background(), file) != nil {
+	if cache.backend.PrefetchReadLease(context.Background(), file, cache.getHoldUrgency(file)) != nil {
 		return
 	}
 	if cache.backend.GetLeaseExpiry(file) != 0 || cache.backend.AcquireReadLease(context.Background(), file) == nil {

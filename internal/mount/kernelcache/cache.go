@@ -54,6 +54,7 @@ type Cache struct {
 	// lookupStates is indexed by thread.
 	lookupStates *lru.Cache[uint32, lookupState]
 	dentries     dentryTable
+	slots        optionalSlots
 	stripes      [1 << stripeBits]stripe
 }
 
@@ -121,7 +122,7 @@ func (moment instant) getRemainingTime() time.Duration { return time.Duration(mo
 
 // New returns the record of a new mount, whose kernel has only the root.
 func New(kernel Notifier, logger *slog.Logger) *Cache {
-	cache := &Cache{kernel: kernel, logger: logger}
+	cache := &Cache{kernel: kernel, logger: logger, slots: newOptionalSlots()}
 	cache.lookupStates, _ = lru.New[uint32, lookupState](maxLookupStateCount) // It fails only for a size below 1.
 	cache.insertNode(cache.getStripe(fragment.RootID), fragment.RootID, fuse.FUSE_ROOT_ID, &node{lookupCount: 1})
 	return cache

@@ -52,7 +52,7 @@ type Backend interface {
 type Leases interface {
 	GetAttributes(ctx context.Context, id uint64) (volume.Attributes, error)
 	AcquireReadLease(ctx context.Context, file uint64) error
-	PrefetchReadLease(ctx context.Context, file uint64) error
+	PrefetchReadLease(ctx context.Context, file uint64, urgency volume.LeaseUrgency) error
 	GetLeaseExpiry(file uint64) clock.Instant
 	AcquireWriteLease(ctx context.Context, file uint64) error
 	RetainWriteLease(file uint64) bool

@@ -44,7 +44,7 @@ func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
 		}
 		node.pages.outdateUnsavedPages()
 		node.pages.recallCount, hasUsers = cache.invalidationCount.Add(1), node.pages.userCount > 0
-		hasAppenders = node.pages.restoration.appenderCount > 0
+		hasAppenders = node.pages.recordAppenderRecall()
 		cache.outdateSize(nodeID, &node.pages)
 	})
 	if names := cache.listCachedNames(nodeID); len(names) > 0 {

@@ -30,6 +30,8 @@ type restorationState struct {
 	isOutdated bool
 	// hasLeaseCheck states that checkAppenderLease is scheduled, and hasHadLock that a lock on the file was granted.
 	hasLeaseCheck, hasHadLock bool
+	// idleRecallCount counts the recalls since this mount's latest write, or open with O_APPEND.
+	idleRecallCount int
 	// delay preceded the latest attempt, which ended at attemptedAt.
 	delay       time.Duration
 	attemptedAt instant
@@ -61,7 +63,7 @@ func (cache *Cache) scheduleRestoration(file uint64, pages *pageState) {
 	}
 	state.isScheduled, state.delay = true, min(max(2*state.delay, minRestorationDelay), contentionDuration)
 	time.AfterFunc(state.delay, func() {
-		cache.restoreSize(file)
+		cache.restoreSizeInSlot(file)
 		cache.updateNode(file, func(node *node) {
 			node.pages.restoration.isScheduled, node.pages.restoration.attemptedAt = false, getNow()
 			cache.scheduleRestoration(file, &node.pages)
@@ -73,8 +75,9 @@ func (cache *Cache) scheduleRestoration(file uint64, pages *pageState) {
 func (cache *Cache) restoreSize(file uint64) {
 	for range refreshAttemptCount {
 		var isNeeded, hasUsers bool
+		var urgency volume.LeaseUrgency
 		cache.waitWhile(file, leaseTimeout, func(pages *pageState) bool {
-			isNeeded, hasUsers = pages.needsRestoration(), pages.userCount > 0
+			isNeeded, hasUsers, urgency = pages.needsRestoration(), pages.userCount > 0, pages.getRestorationUrgency()
 			return isNeeded && pages.revocationCount > 0
 		})
 		if !isNeeded {
@@ -82,7 +85,7 @@ func (cache *Cache) restoreSize(file uint64) {
 		}
 		// Without a lease, GetAttributes would fence a silent writer, although no call needs the file.
 		if cache.backend.GetLeaseExpiry(file) == 0 {
-			if err := cache.backend.PrefetchReadLease(context.Background(), file); err != nil || hasUsers && cache.backend.GetLeaseExpiry(file) == 0 {
+			if err := cache.backend.PrefetchReadLease(context.Background(), file, urgency); err != nil || hasUsers && cache.backend.GetLeaseExpiry(file) == 0 {
 				return
 			}
 		}
@@ -160,6 +163,7 @@ func (grant *Grant) addAppender(attributes *volume.Attributes, isCreated bool) {
 	cache.updateNode(file, func(node *node) {
 		state, size := &node.pages.restoration, &node.pages.size
 		state.appenderCount++
+		state.idleRecallCount = 0
 		isExact = isCreated || size.lowerBound >= attributes.Size && size.announced <= attributes.Size
 		state.isOutdated = !isExact || !hasLease || node.pages.recallCount > grant.invalidationCount
 		if !state.hasLeaseCheck {

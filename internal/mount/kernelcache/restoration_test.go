@@ -14,11 +14,13 @@ type foreignWriterFile struct {
 	*leasedFile
 	prefetchErr error
 	readCount   int
+	urgency     volume.LeaseUrgency
 }
 
 func (*foreignWriterFile) GetLeaseExpiry(uint64) clock.Instant { return 0 }
 
-func (file *foreignWriterFile) PrefetchReadLease(context.Context, uint64) error {
+func (file *foreignWriterFile) PrefetchReadLease(_ context.Context, _ uint64, urgency volume.LeaseUrgency) error {
+	file.urgency = urgency
 	return file.prefetchErr
 }
 

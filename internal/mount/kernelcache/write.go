@@ -251,7 +251,7 @@ func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) (mu
 		pages.writeCount--
 		write.endPreparation(pages)
 		if hasEffect {
-			pages.restoration.holds.count = 0
+			pages.restoration.holds.count, pages.restoration.idleRecallCount = 0, 0
 			pages.version.isBuffered, pages.restoration.delay, pages.size.ownChangeCount = true, 0, cache.invalidationCount.Add(1)
 			// An asynchronous write holds the lock only if it was an extension when it was submitted.
 			hasLock := write.hasLock || !pages.size.mayHaveReached(kernelEnd)

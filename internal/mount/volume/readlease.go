@@ -20,10 +20,26 @@ func (volume *Volume) AcquireReadLease(ctx context.Context, file uint64) error {
 	return err
 }
 
+// LeaseUrgency states what PrefetchReadLease may cost the other mounts that write a file.
+type LeaseUrgency int
+
+const (
+	// YieldToWriter fails with EBUSY while another mount has the write lease.
+	YieldToWriter LeaseUrgency = iota
+	// RequestRelease asks that mount to release the write lease.
+	RequestRelease
+	// OverrideWithholding also gets a lease that the owner would withhold. Unlike after AcquireReadLease, the next writer does not wait.
+	OverrideWithholding
+)
+
 // PrefetchReadLease asks for a lease on file that no call is waiting for. It fails with EBUSY instead of fencing
 // a silent writer. Like an ordinary read, it can succeed without a lease.
-func (volume *Volume) PrefetchReadLease(ctx context.Context, file uint64) error {
-	read := &pb.Read{RequestsRelease: true, MayOmitSlices: true}
+func (volume *Volume) PrefetchReadLease(ctx context.Context, file uint64, urgency LeaseUrgency) error {
+	if urgency == OverrideWithholding {
+		_, err := volume.readView(ctx, file, session.Query{Content: true, Uncached: true, NeedsLease: true, RequestsRelease: true})
+		return err
+	}
+	read := &pb.Read{RequestsRelease: urgency == RequestRelease, MayOmitSlices: true}
 	_, err := volume.session.Call(ctx, &pb.Message{Fragment: file, Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Read{Read: read}})
 	return err
 }

@@ -194,7 +194,7 @@ func (shard *shard) buildReadLocked(id uint64, query Query) *pb.Read {
 	read := &pb.Read{
 		Name: []byte(query.Name), List: query.List, Content: query.Content, Uncached: query.Uncached,
 		KnownDataVersion: shard.cache.GetKnownDataVersion(id), NeedsLease: query.NeedsLease, IsWalk: query.IsWalk, IsLocalOnly: query.IsLocalOnly,
-		MayOmitSlices: query.MayOmitSlices,
+		MayOmitSlices: query.MayOmitSlices, RequestsRelease: query.RequestsRelease,
 	}
 	if query.IsExact || query.Uncached {
 		return read

@@ -18,6 +18,8 @@ type Query struct {
 	Uncached bool
 	// NeedsLease, with Uncached, waits for a lease on a file that other mounts keep changing. Peek then finds it.
 	NeedsLease bool
+	// RequestsRelease, with NeedsLease, fences no silent writer, and does not delay the next one.
+	RequestsRelease bool
 	// IsExact keeps a miss from bringing other fragments, and inline content that was not asked for. Under the session's
 	// write lease, such a read waits for none of its mutations: they may be waiting for the release of that lease.
 	IsExact bool

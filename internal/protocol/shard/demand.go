@@ -9,6 +9,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // demandedLeaseDuration is how long writers wait after a read with needs_lease. Its grant then reaches
@@ -48,13 +49,16 @@ func newWriterQueue(term *termContext, peers *peerSet) *writerQueue {
 }
 
 // demandLease begins a read of file with needs_lease. Such reads share one turn among the file's
-// writers, which lasts until demandedLeaseDuration after all of them have called finish.
-func (queue *writerQueue) demandLease(file uint64) (finish func()) {
+// writers, which lasts until demandedLeaseDuration after all of them have called finish. A read with requests_release
+// adds no such time: its mount is about to append, and would wait for its own turn to end.
+func (queue *writerQueue) demandLease(file uint64, read *pb.Read) (finish func()) {
 	unmark := queue.leaseDemands.markFragment(file)
 	queue.startDemandTurn(file)
 	return func() {
 		queue.scheduler.Go(func() {
-			queue.scheduler.Sleep(demandedLeaseDuration)
+			if !read.RequestsRelease {
+				queue.scheduler.Sleep(demandedLeaseDuration)
+			}
 			unmark()
 			queue.changed.Notify(file)
 		})

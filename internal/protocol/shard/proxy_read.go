@@ -75,7 +75,7 @@ func (proxy *siteCache) serveProxyRead(request *pb.Message) *pb.Reply {
 		return proxy.readLocally(request)
 	}
 	if read.NeedsLease {
-		defer proxy.writers.demandLease(id)()
+		defer proxy.writers.demandLease(id, read)()
 	}
 	pending := &proxyRead{request: request, mount: getReader(request), subject: getFetchSubject(id, read), start: proxy.fetchTable.GetLastNumber()}
 	proxy.waitForFetchSpacing(pending.subject)

@@ -55,7 +55,7 @@ func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
 	id, read, mount, holder := request.Fragment, request.GetRead(), getReader(request), getHolder(request.From)
 	server.registry.enrollReader(holder)
 	if read.NeedsLease {
-		defer server.writers.demandLease(id)()
+		defer server.writers.demandLease(id, read)()
 	}
 	server.pauseWriters(request)
 	inode, intents, failure := server.waitUntilReadable(request)

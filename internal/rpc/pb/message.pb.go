@@ -1415,8 +1415,8 @@ type Read struct {
 	LeasesName bool `protobuf:"varint,131,opt,name=leases_name,json=leasesName,proto3" json:"leases_name,omitempty"`
 	// may_omit_slices accepts, for a file with very many slices, a grant without them and without a lease.
 	MayOmitSlices bool `protobuf:"varint,132,opt,name=may_omit_slices,json=mayOmitSlices,proto3" json:"may_omit_slices,omitempty"`
-	// requests_release, with CLASS_PREFETCH, asks another mount to release its write lease. If that mount
-	// is silent, it is not fenced, and the read fails with EBUSY.
+	// requests_release, with CLASS_PREFETCH or needs_lease, asks another mount to release its write lease. If that mount
+	// is silent, it is not fenced, and the read fails with EBUSY. The turn of needs_lease then ends with the reply.
 	RequestsRelease bool `protobuf:"varint,133,opt,name=requests_release,json=requestsRelease,proto3" json:"requests_release,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
