@@ -54,6 +54,7 @@ and because 768 replicas cannot be balanced over the 480 disks of such a site, w
 ## The planner
 
 Precedence: repairs (least redundant first), racks, load, pairs. Each optional move reduces a potential and never adds a rack violation, so the moves end. Raft groups keep the ring and are balanced by count, since their cost is requests.
+Each copy must fit: see [copy-headroom.md](copy-headroom.md).
 Pairs are evened out by exchanges of two replicas, which leave the loads alone. Spreading the ring of an existing site moves 47% of its replicas; labelling it with 4 racks at the same time moves 61%.
 
 - **Version 0 must never change**, because each process derives it from its cluster file. So `rack` is not its input; `init` writes `initial_rack` and `initial_placement`. Leaving a new site to the planner was rejected:

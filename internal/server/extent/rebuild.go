@@ -33,6 +33,8 @@ const (
 type RebuildConfig struct {
 	// CountMissingReplicas returns how many voters of an extent group are dead or have not caught up.
 	CountMissingReplicas func(group uint32) int
+	// IsNodeInactive reports whether the site map has a node as dead or draining.
+	IsNodeInactive func(node uint32) bool
 	// GetRequestCount returns a counter of the metadata requests that the node has received from users.
 	GetRequestCount func() uint64
 }

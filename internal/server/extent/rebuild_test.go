@@ -13,6 +13,7 @@ import (
 
 // idleRebuildConfig makes each group lack as many replicas as its number.
 var idleRebuildConfig = RebuildConfig{
+	IsNodeInactive:       func(uint32) bool { return false },
 	CountMissingReplicas: func(group uint32) int { return int(group) }, GetRequestCount: func() uint64 { return 0 },
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -14,6 +15,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 const (
@@ -89,7 +91,7 @@ func (service *Service) restoreReplica(claim *pb.ExtentClaim, fill func(block.Ru
 		if missing, err := service.store.Confirm([]*pb.ExtentClaim{claim}); err != nil || len(missing) == 0 {
 			return nil, err
 		}
-		if !service.HasFreeSpace() {
+		if !service.HasFreeSpace() || service.isLearnerWithoutHeadroom(claim.Extent) {
 			return nil, extentrpc.ErrNoSpace
 		}
 		if service.isSpaceSweepDue() {
@@ -99,6 +101,10 @@ func (service *Service) restoreReplica(claim *pb.ExtentClaim, fill func(block.Ru
 		if err := fill(run); err != nil {
 			return nil, err
 		}
+		// The concurrent copies have passed the first check together.
+		if service.isLearnerWithoutHeadroom(claim.Extent) {
+			return nil, extentrpc.ErrNoSpace
+		}
 		if err := service.storeReplica(&pb.ExtentPut{Claim: claim, Class: pb.Class_CLASS_MIGRATION}, run); err != nil {
 			return nil, err
 		}
@@ -106,6 +112,12 @@ func (service *Service) restoreReplica(claim *pb.ExtentClaim, fill func(block.Ru
 		return nil, nil
 	})
 	return err
+}
+
+// isLearnerWithoutHeadroom reports whether this node is the learner of the group of extent, and has only the space for saves left.
+// The site map then cancels the copy, but not before the node's next report, and not while the map group lacks a quorum.
+func (service *Service) isLearnerWithoutHeadroom(extent *pb.Extent) bool {
+	return slices.Contains(service.client.GetReplicas(extent).Learners, service.config.Node) && service.space.isBelowPercent(sitemap.MinCopyHeadroomPercent)
 }
 
 func (service *Service) readFromSiblings(ctx context.Context, extent *pb.Extent, run block.Run) error {

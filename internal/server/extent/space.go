@@ -13,14 +13,13 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/server/extent/cache"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 const (
 	// The default reserve is a twentieth of the file system within these limits, and at most half of it.
 	minDefaultReserveBytes = 512 << 20
 	maxDefaultReserveBytes = 2 << 30
-	// MinFreeBytes is the available space below which a node is full.
-	MinFreeBytes = 1 << 20
 )
 
 // spaceManager admits writes to the store and the cache, and evicts to make space for them.
@@ -123,6 +122,12 @@ func (space *spaceManager) checkHeadroom(byteCount, headroomBytes int64) error {
 	return checkOnce()
 }
 
+// isBelowPercent reports whether less than percent of usableBytes is unused or evictable. It is false if statfs fails.
+func (space *spaceManager) isBelowPercent(percent int64) bool {
+	unusedBytes, err := space.getUnusedBytes()
+	return err == nil && unusedBytes+space.getEvictableBytes() < space.usableBytes.Load()/100*percent
+}
+
 // makeSpace evicts until byteCount bytes are unused. A write in progress may be counted both as
 // pending and as used, so ErrNoSpace is returned only if it also holds without any.
 func (space *spaceManager) makeSpace(byteCount int64) error {
@@ -217,7 +222,7 @@ func (service *Service) GetSpareBytes() int64 {
 
 // HasFreeSpace reports whether the node has space for extents. It does no I/O.
 func (service *Service) HasFreeSpace() bool {
-	return service.space.availableBytes.Load() >= MinFreeBytes
+	return service.space.availableBytes.Load() >= sitemap.MinFreeBytes
 }
 
 // HasSpaceForSnapshot reports whether half of the reserve is free. The other half is for the Raft log and the flushes.

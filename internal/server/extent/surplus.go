@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 // dropTracker keeps a log cursor from passing a replica that the node then drops. Were the node to rejoin the
@@ -25,8 +27,10 @@ type dropTracker struct {
 	dropCounts map[uint32]uint64
 	// writtenGroups has the number of each group with a put since the last dropLeftGroups.
 	writtenGroups sync.Map
-	// shardDrops is used only by dropLeftGroups.
+	// shardDrops and lackedHeadroom are used only by dropLeftGroups.
 	shardDrops map[uint32]*shardDrop
+	// lackedHeadroom is the last result of lacksHeadroom.
+	lackedHeadroom bool
 }
 
 // shardDrop is the state of the search for surplus replicas in one shard's log.
@@ -83,6 +87,12 @@ func (service *Service) dropLeftGroups(ctx context.Context) (err error) {
 			delete(service.drops.shardDrops, group%shardCount)
 		}
 	}
+	lacksHeadroom := service.lacksHeadroom()
+	if lacksHeadroom && !service.drops.lackedHeadroom {
+		// The replicas that were kept for an inactive voter can be dropped now.
+		maps.DeleteFunc(service.drops.shardDrops, func(_ uint32, drop *shardDrop) bool { return !drop.isComplete })
+	}
+	service.drops.lackedHeadroom = lacksHeadroom
 	ownGroups, hasOtherGroups := make([][]uint32, shardCount), make([]bool, shardCount)
 	for group := range service.listGroups() {
 		if shard := group % shardCount; extentrpc.IsMember(service.config.Shards.GetReplicas(group), service.config.Node) {
@@ -136,7 +146,15 @@ func (service *Service) dropSurplusClaims(ctx context.Context, claims []*pb.Exte
 	return keptCount, err
 }
 
+// lacksHeadroom reports whether the node has less space than copies must leave to saves.
+func (service *Service) lacksHeadroom() bool {
+	return service.space.isBelowPercent(sitemap.CopyHeadroomPercent)
+}
+
 // dropSurplusReplicas frees the claims that every voter of set has, and returns the others, and those that none has. This node is not in set.
+//
+// A node that lacks its headroom does without the answer of one inactive voter, because a cancelled repair could otherwise never
+// free its space. The other voters are a majority and must have the claim, so it keeps the replicas that it had before the repair.
 func (service *Service) dropSurplusReplicas(
 	ctx context.Context, group uint32, set *pb.ExtentReplicaSet, claims []*pb.ExtentClaim,
 ) (kept, unreplicated []*pb.ExtentClaim, err error) {
@@ -152,11 +170,14 @@ func (service *Service) dropSurplusReplicas(
 	verdicts := slices.Repeat([]pb.ExtentVerdict{pb.ExtentVerdict_EXTENT_VERDICT_FREE}, len(audit.Claims))
 	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Inspect{Inspect: &pb.ExtentBatch{Claims: audit.Claims}}, ReplicaSet: set}
 	mayBeReplicated := make([]bool, len(audit.Claims))
+	maySkipVoter := len(set.Voters) >= sitemap.ReplicaCount && service.lacksHeadroom()
 	for _, node := range set.Voters {
 		received, err := service.callIndex(ctx, node, request)
+		isSkipped := err != nil && maySkipVoter && service.config.Rebuild.IsNodeInactive(node)
+		maySkipVoter = maySkipVoter && !isSkipped
 		for index := range verdicts {
 			mayBeReplicated[index] = mayBeReplicated[index] || err != nil || received.IsDurable[index]
-			if err != nil || !received.IsDurable[index] {
+			if !isSkipped && (err != nil || !received.IsDurable[index]) {
 				verdicts[index] = pb.ExtentVerdict_EXTENT_VERDICT_KEEP
 			}
 		}

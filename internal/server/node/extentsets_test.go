@@ -134,7 +134,10 @@ func TestDrainedNodeKeepsItsExtentsUntilTheyAreCopied(t *testing.T) {
 	test.StartNode(4)
 	drained := make(chan error, 1)
 	go func() { drained <- test.Admin.DrainNode(t.Context(), 1, 1, func(int) {}) }()
-	test.waitUntilOnlyExtentsAreCopied(4)
+	test.WaitUntil("node 4 votes, and has no space for the extents", func() bool {
+		status := test.Admin.GetSiteStatus(t.Context(), 1)
+		return status.Rebuild != nil && status.Rebuild.BlockedReplicaCount == 1 && slices.Contains(status.Map.Shards[0].Voters, 4) && len(status.ShardsLackingVoters) == 0
+	})
 	test.WaitUntil("node 1 has only its extents left", func() bool { return getNodeStatus(t, test.Cluster, 1).ReplicaCount == 1 })
 	if err := test.Admin.RemoveNode(t.Context(), 1, 1); err == nil {
 		t.Fatal("node 1 was removed before its extents were copied")

@@ -102,6 +102,11 @@ func (learners *learners) countMissingReplicas(group uint32) int {
 	return missingCount
 }
 
+// isNodeInactive is extent.RebuildConfig.IsNodeInactive.
+func (learners *learners) isNodeInactive(number uint32) bool {
+	return sitemap.FindNode(learners.node.watcher.GetMap(), number).GetState() != pb.SiteNodeState_SITE_NODE_STATE_ACTIVE
+}
+
 func (learners *learners) listCaughtUpGroups() (groups []uint32) {
 	for group := range sitemap.ListExtentSets(learners.node.watcher.GetMap()) {
 		if learners.isCaughtUp(group) {

@@ -110,7 +110,7 @@ func (replica *mapReplica) collectReports(siteMap *pb.SiteMap) map[uint32]sitema
 	for _, member := range siteMap.Nodes {
 		if peer, hasReported := peers[member.Number]; hasReported && peer.heardAt != 0 {
 			reports[member.Number] = sitemap.NodeReport{
-				SilentFor: now.Sub(peer.heardAt), ReadyLearners: peer.update.ReadyLearners, IsFull: isCapacityUsedUp(peer.update.Capacity),
+				SilentFor: now.Sub(peer.heardAt), ReadyLearners: peer.update.ReadyLearners, IsFull: sitemap.IsCapacityUsedUp(peer.update.Capacity),
 				Capacity: peer.update.Capacity, Rack: peer.update.Rack,
 			}
 		} else {

@@ -248,7 +248,9 @@ func (node *Node) openExtents(config *Config) (err error) {
 		Sites: func() []uint32 { return node.getConfig().GetSiteNumbers() }, IsSiteRemoved: node.isSiteRemoved,
 		Shards: extentclient.NewShardMap(node.watcher, node.announcer.updateAll),
 		LAN:    node.lan, Gateway: node.gateway, Auditor: node.auditor.auditClaims, IsCaughtUp: node.learners.isCaughtUp,
-		Rebuild:       extent.RebuildConfig{CountMissingReplicas: node.learners.countMissingReplicas, GetRequestCount: node.router.requestCount.Load},
+		Rebuild: extent.RebuildConfig{
+			CountMissingReplicas: node.learners.countMissingReplicas, IsNodeInactive: node.learners.isNodeInactive, GetRequestCount: node.router.requestCount.Load,
+		},
 		Intervals:     extent.Intervals{Scrub: config.Cluster.GetScrubPause()},
 		CapacityBytes: config.CapacityBytes, CacheBytes: config.CacheBytes, Logger: node.logger, OnFatalError: node.reportFailure,
 		OnWriteFailure: node.health.handleWriteFailure, OnDamage: node.recordDamage, ReadMeter: &node.health.reads,

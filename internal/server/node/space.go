@@ -7,7 +7,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
@@ -49,10 +48,6 @@ func (monitor *spaceMonitor) getCapacity(node uint32) *pb.Capacity {
 	return nil
 }
 
-func isCapacityUsedUp(capacity *pb.Capacity) bool {
-	return capacity != nil && capacity.AvailableBytes < extent.MinFreeBytes
-}
-
 // getMoveCapacity implements shard.Environment.GetMoveCapacity.
 func (node *Node) getMoveCapacity() uint64 {
 	return computeMoveCapacity(node.watcher.GetMap(), func(number uint32) *pb.Capacity {
@@ -90,7 +85,7 @@ func (node *Node) hasFreeSpace(shard uint32) bool {
 	voters, fullCount, availableCount := node.watcher.GetMap().Shards[shard].Voters, 0, 0
 	for _, number := range voters {
 		switch capacity := node.space.getCapacity(number); {
-		case number == node.number && !node.extents.HasFreeSpace(), number != node.number && isCapacityUsedUp(capacity):
+		case number == node.number && !node.extents.HasFreeSpace(), number != node.number && sitemap.IsCapacityUsedUp(capacity):
 			fullCount++
 		case number == node.number || capacity != nil:
 			availableCount++

@@ -131,8 +131,14 @@ func (client *Client) DrainNode(ctx context.Context, site, node uint32, reportPr
 	}
 }
 
-// findFullSuccessor returns a learner that replaces the node number and lacks the space for the longest extent, or nil.
+// findFullSuccessor returns a learner that replaces the node number and lacks the space for the longest extent,
+// or a node that would replace it in an extent set if it had the space. It returns nil if there is neither.
 func findFullSuccessor(status SiteStatus, number uint32) *NodeStatus {
+	for _, repair := range cmp.Or(status.Rebuild, &Rebuild{}).blockedRepairs {
+		if slices.Contains(repair.Set.Voters, number) {
+			return new(status.GetNode(repair.Successor))
+		}
+	}
 	for _, set := range slices.Concat(status.Map.GetShards(), status.Map.GetExtentSets()) {
 		// A node that has not answered has no capacity.
 		if learner := status.GetNode(set.Learner); set.ReplacedVoter == number && learner.CapacityBytes > 0 && learner.AvailableBytes <= fragment.MaxExtentLength {

@@ -18,17 +18,41 @@ type Rebuild struct {
 	TotalBytes            uint64 `json:"total_bytes"`
 	RemainingBytes        uint64 `json:"remaining_bytes"`
 	BytesPerSecond        uint64 `json:"bytes_per_s"`
+	// BlockedReplicaCount counts the remaining replicas for which no node has space.
+	BlockedReplicaCount int `json:"replicas_lacking_space"`
 	// RemainingSeconds is nil while no node copies.
 	RemainingSeconds *uint64 `json:"remaining_s,omitempty"`
+
+	blockedRepairs []sitemap.BlockedRepair
 }
 
 func (rebuild *Rebuild) String() string {
 	text := fmt.Sprintf("rebuilding file data: %d%% of %s done",
 		100*(rebuild.TotalBytes-rebuild.RemainingBytes)/max(1, rebuild.TotalBytes), humanize.IBytes(rebuild.TotalBytes))
 	if rebuild.RemainingSeconds == nil {
-		return text + ", and no node is copying"
+		text += ", and no node is copying"
+	} else {
+		text += fmt.Sprintf(", at %s/s, about %v left", humanize.IBytes(rebuild.BytesPerSecond), time.Duration(*rebuild.RemainingSeconds)*time.Second)
 	}
-	return fmt.Sprintf("%s, at %s/s, about %v left", text, humanize.IBytes(rebuild.BytesPerSecond), time.Duration(*rebuild.RemainingSeconds)*time.Second)
+	if rebuild.BlockedReplicaCount > 0 {
+		text += fmt.Sprintf("; no node has space for %d of the %d remaining replicas: delete files, or start or add a node",
+			rebuild.BlockedReplicaCount, rebuild.RemainingReplicaCount)
+	}
+	return text
+}
+
+// listBlockedRepairs returns the repairs of extent sets for which none of nodes has space.
+func listBlockedRepairs(siteMap *pb.SiteMap, nodes []*pb.NodeStatus) []sitemap.BlockedRepair {
+	reports := map[uint32]sitemap.NodeReport{}
+	for _, member := range siteMap.GetNodes() {
+		reports[member.Number] = sitemap.NodeReport{SilentFor: sitemap.LivenessTimeout}
+	}
+	for _, node := range nodes {
+		if node.Error == "" {
+			reports[node.Node] = sitemap.NodeReport{Capacity: node.Capacity, IsFull: sitemap.IsCapacityUsedUp(node.Capacity)}
+		}
+	}
+	return sitemap.ListBlockedRepairs(siteMap, reports)
 }
 
 // summarizeRebuild returns nil if no extent set has an inactive voter, or a running one that has not caught up.
@@ -52,6 +76,8 @@ func summarizeRebuild(siteMap *pb.SiteMap, nodes []*pb.NodeStatus) *Rebuild {
 	if rebuild.RemainingReplicaCount == 0 {
 		return nil
 	}
+	rebuild.blockedRepairs = listBlockedRepairs(siteMap, nodes)
+	rebuild.BlockedReplicaCount = len(rebuild.blockedRepairs)
 	groupBytes := completeBytes / uint64(max(1, completeCount))
 	rebuild.TotalBytes, rebuild.RemainingBytes = groupBytes*uint64(totalCount), groupBytes*uint64(rebuild.RemainingReplicaCount)
 	rebuild.RemainingBytes -= min(copiedBytes, rebuild.RemainingBytes)

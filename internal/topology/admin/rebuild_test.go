@@ -27,6 +27,12 @@ func TestRebuildCountsDeadVotersAndEmptyDisks(t *testing.T) {
 	}
 	requireText("rebuilding file data: 75% of 2.0 GiB done, at 4.0 MiB/s, about 2m8s left")
 
+	siteMap.Shards[1] = &pb.ReplicaSet{Voters: []uint32{1, 2, 3}}
+	nodes[3].ExtentBytes, nodes[3].RebuiltBytes, nodes[3].RebuildBytesPerSecond = groupBytes, 0, 0
+	nodes[3].Capacity = &pb.Capacity{TotalBytes: 2 * groupBytes, AvailableBytes: groupBytes}
+	requireText("rebuilding file data: 50% of 2.0 GiB done, and no node is copying; " +
+		"no node has space for 1 of the 1 remaining replicas: delete files, or start or add a node")
+
 	siteMap.Shards[1], siteMap.RebuildReplicaCount = &pb.ReplicaSet{Voters: []uint32{1, 2, 4}}, 0
 	nodes[3] = &pb.NodeStatus{Node: 4, IsVerified: true}
 	requireText("rebuilding file data: 0% of 2.0 GiB done, and no node is copying")

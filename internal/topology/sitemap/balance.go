@@ -18,6 +18,8 @@ const (
 type move struct {
 	set               *pb.ReplicaSet
 	replaced, learner *plannedNode
+	// lacksSpace is set by chooseMove if the learner has no space for the set, even without its other copies.
+	lacksSpace bool
 	// rackDelta is the change of the number of pairs of voters that share a rack.
 	rackDelta int
 	// pairDelta is the change of the sum, over all pairs of nodes, of their shared sets squared and divided by their weights.
@@ -65,8 +67,8 @@ func (candidate move) isBetterThan(other move) bool {
 	switch {
 	case candidate.learner == nil || other.learner == nil:
 		return candidate.learner != nil
-	case candidate.learner.IsFull != other.learner.IsFull:
-		return other.learner.IsFull
+	case candidate.lacksSpace != other.lacksSpace:
+		return other.lacksSpace
 	case candidate.rackDelta != other.rackDelta:
 		return candidate.rackDelta < other.rackDelta
 	}
@@ -91,6 +93,7 @@ func (plan *planner) chooseMove(set *pb.ReplicaSet, replaced *plannedNode, isUrg
 			continue
 		}
 		candidate := plan.newMove(set, kept, replaced, node)
+		candidate.lacksSpace = !plan.hasSpace(node, missingCount, 1)
 		if candidate.isBetterThan(best) {
 			best = candidate
 		}
@@ -98,7 +101,7 @@ func (plan *planner) chooseMove(set *pb.ReplicaSet, replaced *plannedNode, isUrg
 			bestWithSlot = candidate
 		}
 	}
-	if bestWithSlot.learner == nil || bestWithSlot.learner.IsFull != best.learner.IsFull || bestWithSlot.rackDelta != best.rackDelta {
+	if bestWithSlot.learner == nil || bestWithSlot.lacksSpace != best.lacksSpace || bestWithSlot.rackDelta != best.rackDelta {
 		return best
 	}
 	if plan.isForExtents && bestWithSlot.learner.getLoad(0) > plan.getMeanLoad() {
@@ -165,7 +168,9 @@ func (plan *planner) balanceReplicas() {
 
 // chooseBalancingMove returns the best move of any replica of source that reduces its load.
 func (plan *planner) chooseBalancingMove(source *plannedNode) (best move) {
-	isTarget := func(node *plannedNode) bool { return node.isEligible() && !node.IsFull && reducesLoad(source, node) }
+	isTarget := func(node *plannedNode) bool {
+		return node.isEligible() && plan.hasSpace(node, 0, 1) && reducesLoad(source, node)
+	}
 	targets := slices.DeleteFunc(slices.Clone(plan.nodes), func(node *plannedNode) bool { return !isTarget(node) })
 	if len(targets) == 0 {
 		return best

@@ -20,6 +20,8 @@ type siteModel struct {
 	reports map[uint32]NodeReport
 	// holders has the nodes that have each unit.
 	holders [][]uint32
+	// unitBytes is the size of each unit.
+	unitBytes uint64
 	// copiedUnitCount counts the copies.
 	copiedUnitCount int
 	// sentCounts and receivedCounts count units by node. The live voters that have a unit share its transfer.
@@ -56,6 +58,24 @@ func newSiteModel(t rapid.TB, siteMap *pb.SiteMap) *siteModel {
 	return model
 }
 
+// newFilledModel returns a balanced site of equal nodes, the fullest of which has used usedPercent of its capacity.
+func newFilledModel(t rapid.TB, siteMap *pb.SiteMap, usedPercent uint64) *siteModel {
+	const capacityBytes = 1 << 40
+	model := newSiteModel(t, siteMap)
+	for _, node := range siteMap.Nodes {
+		model.setCapacity(node.Number, capacityBytes)
+	}
+	model.runToEnd()
+	model.resetCounts()
+	model.unitBytes = 1
+	maxUnitCount := uint64(0)
+	for _, node := range siteMap.Nodes {
+		maxUnitCount = max(maxUnitCount, capacityBytes-model.getCapacity(node.Number).AvailableBytes)
+	}
+	model.unitBytes = capacityBytes * usedPercent / 100 / maxUnitCount
+	return model
+}
+
 func (model *siteModel) resetCounts() {
 	model.copiedUnitCount, model.sentCounts, model.receivedCounts = 0, map[uint32]float64{}, map[uint32]float64{}
 }
@@ -85,6 +105,21 @@ func (model *siteModel) setCapacity(node uint32, byteCount uint64) {
 }
 
 func (model *siteModel) isRunning(node uint32) bool { return model.reports[node].SilentFor == 0 }
+
+// getCapacity returns the capacity of node with the space that its units leave, or nil if it has none.
+func (model *siteModel) getCapacity(node uint32) *pb.Capacity {
+	capacity := model.reports[node].Capacity.CloneVT()
+	if capacity == nil {
+		return nil
+	}
+	capacity.AvailableBytes = capacity.TotalBytes
+	for unit := 0; unit < modelUnitCount && model.unitBytes > 0; unit++ {
+		if slices.Contains(model.holders[unit], node) {
+			capacity.AvailableBytes -= min(capacity.AvailableBytes, model.unitBytes)
+		}
+	}
+	return capacity
+}
 
 // copyGroup gives node the units of the extent group at index, and reports whether a running voter had them all.
 func (model *siteModel) copyGroup(node uint32, index int) bool {
@@ -135,6 +170,10 @@ func (model *siteModel) runStep(isFast func() bool) bool {
 				reports[voter] = report
 			}
 		}
+	}
+	for node, report := range reports {
+		report.Capacity = model.getCapacity(node)
+		reports[node] = report
 	}
 	next := Plan(model.siteMap, reports, testReplacementTimeout)
 	if next == nil {

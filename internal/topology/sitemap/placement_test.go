@@ -1,7 +1,9 @@
 package sitemap
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -50,6 +52,51 @@ func TestPlacementSurvivesChangesAndFailures(t *testing.T) {
 		}
 		if model.runToEnd(); model.countViolations() > 0 {
 			t.Fatalf("%d sets have two replicas in one rack: %v", model.countViolations(), model.siteMap)
+		}
+	})
+}
+
+// TestCopiesLeaveSpaceForSaves changes and damages a partly filled site. The model's nodes copy whatever they are assigned.
+func TestCopiesLeaveSpaceForSaves(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		nodeCount := rapid.IntRange(4, 9).Draw(t, "nodeCount")
+		model := newFilledModel(t, buildRackMap(nodeCount, rapid.IntRange(0, 4).Draw(t, "rackCount"), 16), rapid.Uint64Range(40, 95).Draw(t, "usedPercent"))
+		runCheckedStep := func(isFast func() bool) bool {
+			previousCounts := maps.Clone(model.receivedCounts)
+			hasChanged := model.runStep(isFast)
+			for node, count := range model.receivedCounts {
+				if capacity := model.getCapacity(node); count > previousCounts[node] && IsBelowPercent(capacity, MinCopyHeadroomPercent) {
+					t.Fatalf("a copy has left node %d with %v in %v", node, capacity, model.siteMap)
+				}
+			}
+			return hasChanged
+		}
+		for range rapid.IntRange(1, 3).Draw(t, "changeCount") {
+			chosen := FindNode(model.siteMap, rapid.Uint32Range(1, uint32(nodeCount)).Draw(t, "node"))
+			switch rapid.IntRange(0, 3).Draw(t, "change") {
+			case 0:
+				model.applyChange(&pb.MembershipChange{LabelledNode: chosen.Number, Rack: fmt.Sprint("rack-", rapid.IntRange(0, 2).Draw(t, "rack"))})
+			case 1:
+				drained, _ := ApplyChange(model.siteMap, &pb.MembershipChange{DrainedNode: chosen.Number})
+				model.siteMap = cmp.Or(drained, model.siteMap) // The last three active nodes refuse it.
+			case 2:
+				model.setSilence(chosen.Number, testReplacementTimeout)
+			case 3:
+				for _, node := range model.siteMap.Nodes {
+					if node == chosen || isInSameRack(node, chosen) {
+						model.setSilence(node.Number, testReplacementTimeout)
+					}
+				}
+			}
+			for range rapid.IntRange(1, 4).Draw(t, "stepCount") {
+				runCheckedStep(func() bool { return rapid.Bool().Draw(t, "isFast") })
+			}
+		}
+		for stepCount := 0; runCheckedStep(func() bool { return true }); stepCount++ {
+			if stepCount > 2000 {
+				t.Fatalf("the plan does not converge: %v", model.siteMap)
+			}
 		}
 	})
 }

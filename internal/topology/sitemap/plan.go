@@ -119,6 +119,8 @@ type planner struct {
 	nodesByNumber map[uint32]*plannedNode
 	// maxLearnerCount is the limit per node.
 	maxLearnerCount int
+	// groupBytes is the result of estimateGroupBytes, if isForExtents.
+	groupBytes uint64
 }
 
 // plannedNode is a node as it will be once all learners are promoted.
@@ -217,8 +219,7 @@ func (plan *planner) updateUncopiedVoters(group uint32, set *pb.ReplicaSet, repl
 	}
 }
 
-// finishLearner promotes the learner of set if it is ready, and cancels it if its node is inactive, blocks puts,
-// or is full while another has space.
+// finishLearner promotes the learner of set if it is ready, and cancels it if its node is inactive, blocks puts, or is out of space.
 func (plan *planner) finishLearner(group uint32, set *pb.ReplicaSet) {
 	if set.Learner == 0 {
 		return
@@ -229,20 +230,21 @@ func (plan *planner) finishLearner(group uint32, set *pb.ReplicaSet) {
 		if plan.isForExtents && set.ReplacedVoter != 0 && failedVoter != nil && plan.nodesByNumber[set.ReplacedVoter].isLive() && !failedVoter.isLive() {
 			set.ReplacedVoter = failedVoter.Number
 		}
-		hasAlternative := func(node *plannedNode) bool { return plan.mayJoin(set, node) && !node.IsFull }
 		if plan.isLearnerReady(group, set) {
 			set.Voters = ListTargetVoters(set)
-		} else if !plan.blocksPuts(set, learner) && (!learner.IsFull || !slices.ContainsFunc(plan.nodes, hasAlternative)) {
+		} else if !plan.blocksPuts(set, learner) && !plan.isOutOfSpace(set, learner) {
 			return
 		}
 	}
-	set.Learner, set.ReplacedVoter, set.LearnerVersion = 0, 0, 0
+	clearLearner(set)
 }
 
-// blocksPuts reports whether learner would fail the puts to set. With a silent voter they need all other members.
+func clearLearner(set *pb.ReplicaSet) { set.Learner, set.ReplacedVoter, set.LearnerVersion = 0, 0, 0 }
+
+// blocksPuts reports whether learner is silent and would fail the puts to set. With a silent voter they need all other members.
 func (plan *planner) blocksPuts(set *pb.ReplicaSet, learner *plannedNode) bool {
 	isSilent := func(node uint32) bool { return plan.nodesByNumber[node].SilentFor >= putBlockingTimeout }
-	return plan.isForExtents && (learner.SilentFor >= putBlockingTimeout || learner.IsFull) && slices.ContainsFunc(set.Voters, isSilent)
+	return plan.isForExtents && learner.SilentFor >= putBlockingTimeout && slices.ContainsFunc(set.Voters, isSilent)
 }
 
 func (plan *planner) isLearnerReady(group uint32, set *pb.ReplicaSet) bool {
@@ -260,6 +262,9 @@ func (plan *planner) countReplicas() {
 		for _, voter := range set.Voters {
 			plan.nodesByNumber[voter].sets = append(plan.nodesByNumber[voter].sets, set)
 		}
+	}
+	if plan.isForExtents {
+		plan.groupBytes = plan.estimateGroupBytes()
 	}
 }
 
@@ -293,7 +298,7 @@ func (plan *planner) countMissingVoters(set *pb.ReplicaSet) int {
 }
 
 // hasLearnerSlot reports whether node may start to copy a set with missingCount missing voters. The copies of more redundant
-// extent sets do not count, because the node pauses them.
+// extent sets do not count, because the node pauses them. The others must fit too. Their copied part counts twice until they end.
 func (plan *planner) hasLearnerSlot(node *plannedNode, missingCount int) bool {
 	learnerCount := 0
 	for index, count := range node.learnerCounts {
@@ -301,7 +306,7 @@ func (plan *planner) hasLearnerSlot(node *plannedNode, missingCount int) bool {
 			learnerCount += count
 		}
 	}
-	return learnerCount < plan.maxLearnerCount
+	return learnerCount < plan.maxLearnerCount && (!plan.isForExtents || plan.hasSpace(node, missingCount, learnerCount+1))
 }
 
 // repairSets repairs the least redundant sets first.
@@ -320,7 +325,7 @@ func (plan *planner) needsRepair(set *pb.ReplicaSet) bool {
 }
 
 // repairSet assigns a learner to set if it has an inactive voter or too few voters. If no other rack has a
-// live node with space, a third replica in a used rack is better than none. A full node is the last choice.
+// live node with space, a third replica in a used rack is better than none. A full node is the last choice for a Raft group.
 func (plan *planner) repairSet(set *pb.ReplicaSet) {
 	if !plan.needsRepair(set) {
 		return
@@ -329,6 +334,7 @@ func (plan *planner) repairSet(set *pb.ReplicaSet) {
 	chosen := plan.chooseMove(set, replaced, true)
 	if chosen.learner != nil && plan.hasLearnerSlot(chosen.learner, plan.countMissingVoters(set)) {
 		plan.assignLearner(chosen)
+		plan.cancelDisplacedCopies(chosen.learner, plan.countMissingVoters(set))
 	}
 }
 

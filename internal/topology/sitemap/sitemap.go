@@ -8,6 +8,7 @@
 //   - A pb.SiteMap is immutable once it is shared. A change makes a copy with the next version.
 //   - The Raft group of each shard has a replica set, and independently each extent group (block.Group) has one, its extent set.
 //   - Only the replacement of an inactive voter can put two replicas of a set into one rack.
+//   - An extent set gets a learner only on a node that is expected to keep a headroom for saves after the copy.
 //   - A replica set changes by one node at a time, and a voter is replaced only by a learner that
 //     has reported that it holds the group's state, or every extent of the group that not just its uncopied voters have.
 //   - Leader hints are not part of the map and never decide safety.
