@@ -73,3 +73,38 @@ All changes of this file, of [320](bug-320-rwf-noappend.md) and of [own-size-cha
 | Appends in turns without a lock or a pause | 43, 43, 43 | 137, 137, 139 |
 | SQLite transactions of two sites in turns (mean) | 578, 555, 575 | 670, 676, 698 |
 | Appends in 3 s beside an idle appender (count) | 2,450, 2,396, 1,670 | 1,610, 1,661, 1,049 |
+
+## Recalls while the lock is held
+
+The grant made the size exact, and I took that for enough, since a lock excludes other writers. It excludes no recall. A trace showed them during the holder's own truncation, `fsync` and acquisition of the write lease,
+probably from handoffs that these cause, and whenever another mount's read or idle appender ended the write lease of a mapped file. Each set the marker, which a timer replaced up to 2 s later.
+
+**Rule** (`kernelcache/lockedsize.go`): under an exclusive lock, a file with an appender has the marker only while the inode's lock is taken. A recall takes that lock first. If a request has it, that request replaces the marker before its reply, by the path of `SEEK_END`.
+The marker itself is set as before, so a writer that ignores the lock gives `sendfile` no old end.
+
+Wrong positions of 32 per row: two sites 20 ms apart in turns, `flock`, `O_RDWR`, 36 files at once on two busy cores, with and without a third mount's read. One run each.
+
+| Call before the append | Before | Now |
+|---|---|---|
+| `ftruncate` to a larger size, the same by path, to a smaller size | 17, 14, 12 | 0, 0, 0 |
+| An append, with `fsync` | 2, 9 | 0, 0 |
+| A store into a mapping | 23 | 0 |
+| A pause of 0.3 s | 9 | 0 |
+| `fallocate` | 11 | **7** |
+
+Two further runs of 1,280 turns with locks of open file descriptions, and without `fallocate`, had no wrong position. With `lockf`, Python's `mmap` loses the lock when it closes its duplicate descriptor.
+
+| Attempt | Result |
+|---|---|
+| Set no marker under a lock | Not built. The lock is advisory. |
+| Only queue for the inode's lock behind a request | Fails, as `fallocate` shows: the caller's next append takes the lock before the waiter that was just woken. |
+| Trust the size that was last announced | 7 of 800 wrong. A concurrent lookup had announced it, and the kernel had not stored it. |
+| Repeat the fetch after each recall, with a prefetch | 19 of 160 wrong with a mapping. The fetch caused the next recall, until the hold timed out. It now ends once the size is exact. |
+| At most eight holds | Another mount's idle appender used them up on a mapped file. The limit is 64. |
+| Take the write lease at the capability probe of `fallocate` | 5 of 16 wrong instead of 8. The other appender's demand ended that lease before the request. Not kept. |
+
+**Still wrong:** the kernel ignores each lower size during `fallocate` (`FUSE_I_SIZE_UNSTABLE`), and its reply has none (`append_position_is_marker_after_fallocate.py`, which also maps the file: a single file without a mapping had 0 of 30 wrong). Deferring the lease's release from the probe to the request is untried.
+By reading, the same holds where a reply must repeat the marker (a change of attributes, `link`, the truncation of a file with pages), and where a write may be asynchronous or have a further part.
+
+**Cost**, three alternating runs on two cores, in ms: `mount/writes` appends 232, 203, 234 before and 193, 211, 208 now; `mount/locks` exclusive 152, 137, 137 and 136, 132, 126. Appends in turns at one site take 51 ms as before.
+A writer that ignores the lock of an idle appender made 6,359 appends in 15 s instead of 9,145. Beside such a writer and a mapping, the holder made 115 instead of 173.

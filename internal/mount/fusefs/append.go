@@ -19,14 +19,18 @@ var errUncountedPart = fmt.Errorf("a short write has stored more bytes than its 
 // writeInOrder is writeFile. The kernel sends all parts of an asynchronous append at once, under the inode's
 // lock. Each goes to the true end of the file, so it must wait for the previous one, and fail if that did.
 // With RWF_APPEND, a part looks like any other write.
-func (fs *fileSystem) writeInOrder(request request) error {
+func (fs *fileSystem) writeInOrder(request request) (err error) {
 	input, data := fusedev.ParseInput[fuse.WriteIn](request.Request)
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return fs.writeFile(request, nil)
 	}
+	if input.Flags&syscall.O_DIRECT == 0 { // An asynchronous write may not have the inode's lock, and a truncation waits for it.
+		finishGuard := fs.cache.GuardSize(uninterruptible, request.id)
+		defer func() { finishGuard(err == nil && !fs.mayContinue(request, len(data))) }()
+	}
 	fs.endSplitRead(request)
 	fs.device.WaitForWrites(request.NodeId, request.Unique)
-	err := fs.getSplitWrite(request.id).getFailure(request, input)
+	err = fs.getSplitWrite(request.id).getFailure(request, input)
 	if err == nil {
 		err = fs.writePart(request, input, len(data))
 	}

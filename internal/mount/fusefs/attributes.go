@@ -130,6 +130,7 @@ func (fs *fileSystem) setAttributes(request request) error {
 	attributes.Expiry = 0
 	time.Sleep(fs.cache.GetChangeDelay(&attributes))
 	if change.Size != nil {
+		fs.cache.CoverTruncation(uninterruptible, request.id, attributes.Size)
 		if marker, isMarked := fs.cache.MarkAfterTruncation(request.id, call, attributes.Size); isMarked {
 			attributes.Size = marker
 			time.Sleep(fs.cache.GetChangeDelay(&attributes))

@@ -207,16 +207,18 @@ func (fs *fileSystem) writeBackBeforeTimes(request request, input *fuse.SetAttrI
 	}
 }
 
-func (fs *fileSystem) syncFile(request request) error {
+func (fs *fileSystem) syncFile(request request) (err error) {
 	input, _ := fusedev.ParseInput[fuse.FsyncIn](request.Request)
 	defer fs.cache.BeginSync(request.id)()
+	finishGuard := fs.cache.GuardSize(uninterruptible, request.id)
+	defer func() { finishGuard(err == nil) }()
 	fs.cache.EndLockedCalls(request.id, request.Unique, false)
 	fs.recordEarlierRequest(request)
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
 	}
 	file := fs.files.getState(input.Fh)
-	err := file.handle.Sync(uninterruptible)
+	err = file.handle.Sync(uninterruptible)
 	if err == nil && file.hasUncountedPart.Swap(false) {
 		return errUncountedPart
 	}

@@ -41,6 +41,9 @@ type memoryBackend struct {
 	overtakingAppend     atomic.Pointer[[]byte]
 	truncationDelay      atomic.Int64
 	isWriteLeaseWithheld atomic.Bool
+	isRecallDue          atomic.Bool
+	// lockedFiles has the files on which a lock was granted.
+	lockedFiles sync.Map
 
 	mutex sync.Mutex
 	names map[string]uint64
@@ -220,6 +223,7 @@ func (backend *memoryBackend) SetAttributes(ctx context.Context, _ *pb.Credentia
 	}
 	if change.Size != nil {
 		time.Sleep(time.Duration(backend.truncationDelay.Load()))
+		backend.runDueRecall(id)
 		backend.truncateFile(id, int(*change.Size))
 	}
 	return backend.GetAttributes(ctx, id)
@@ -353,6 +357,7 @@ func (file *memoryFile) writeLocked(data []byte, offset, size int) {
 
 func (file *memoryFile) Sync(context.Context) error {
 	file.backend.syncCount.Add(1)
+	file.backend.runDueRecall(file.id)
 	return nil
 }
 
@@ -368,8 +373,9 @@ func (*memoryFile) CheckLockOwner(uint64) error { return nil }
 func (*memoryFile) RecordLockThread(uint32) {}
 
 // SetLock behaves as if another mount held the lock, unless that begins at grantedLockStart.
-func (*memoryFile) SetLock(ctx context.Context, lock *pb.Lock, wait bool) error {
+func (file *memoryFile) SetLock(ctx context.Context, lock *pb.Lock, wait bool) error {
 	if lock.Start == grantedLockStart {
+		file.backend.lockedFiles.Store(file.id, true)
 		return nil
 	} else if !wait {
 		return syscall.EAGAIN

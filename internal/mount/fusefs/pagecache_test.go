@@ -220,6 +220,7 @@ func (daemon *Daemon) AppendAtNextWrite(data []byte, _ *bool) error {
 
 // runOvertakingAppend precedes each kind of write: once the lease has expired, the kernel's size is the marker, and no write uses WriteAtEnd.
 func (file *memoryFile) runOvertakingAppend() {
+	file.backend.runDueRecall(file.id)
 	if other := file.backend.overtakingAppend.Swap(nil); other != nil {
 		file.backend.changeRemotely(file.id, false, func() { file.writeLocked(*other, len(file.data), len(file.data)+len(*other)) })
 	}

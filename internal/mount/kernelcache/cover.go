@@ -56,6 +56,7 @@ type Leases interface {
 	GetLeaseExpiry(file uint64) clock.Instant
 	AcquireWriteLease(ctx context.Context, file uint64) error
 	RetainWriteLease(file uint64) bool
+	HasExclusiveLock(file uint64) bool
 }
 
 // SetBackend must precede the first request.

@@ -23,6 +23,7 @@
 //   - A truncation takes effect only if no page is dirty during it (truncation.go).
 //   - A write of this mount drops the padded last page before it extends the file (write.go).
 //   - The kernel has this mount's own change of a size before any reply or other mount can show it (ownsize.go).
+//   - Under an exclusive file lock, a recall gives a file with an appender the marker only under the inode's lock (lockedsize.go).
 //   - No call returns the marker or a page's padding, unless its thread stalls between two steps in the
 //     kernel for longer than settleDuration while the size changes (size.go, lowering.go).
 package kernelcache

@@ -56,7 +56,9 @@ func (cache *Cache) startLockBarrier(file uint64) {
 	cache.updateNode(file, func(node *node) {
 		former := &node.pages.size.former
 		if isNeeded = len(former.sizes) > 0 && !former.hasBarrier && !cache.isDisabled.Load(); isNeeded {
-			former.hasBarrier, count, isLocked = true, former.count, node.pages.writeCount+node.pages.size.truncationCount > 0
+			pages, hold := &node.pages, node.pages.restoration.holds.current
+			former.hasBarrier, count = true, former.count
+			isLocked = pages.writeCount+pages.size.truncationCount+pages.restoration.guardCount > 0 || hold != nil && hold.isTaken
 			node.openCount++ // The state must outlive a concurrent close.
 		}
 	})

@@ -51,12 +51,17 @@ func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
 		waits.Go(func() error { cache.expireOwnNames(names); return nil })
 	}
 	if hasUsers {
-		waits.Go(func() error { cache.recallFile(nodeID); cache.holdAppends(nodeID); return nil })
+		waits.Go(func() error {
+			if isLocked := cache.recallFile(nodeID); !isLocked {
+				cache.holdAppends(nodeID, (*pageState).admitHold, settleDuration)
+			}
+			return nil
+		})
 		return
 	}
 	cache.invalidateAttributes(nodeID)
 	if hasAppenders {
-		waits.Go(func() error { cache.holdAppends(nodeID); return nil })
+		waits.Go(func() error { cache.holdAppends(nodeID, (*pageState).admitHold, settleDuration); return nil })
 	}
 	if hasNames {
 		waits.Go(func() error { cache.invalidateDirectory(nodeID); return nil })

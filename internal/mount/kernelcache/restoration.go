@@ -26,6 +26,8 @@ type restorationState struct {
 	appenderCount int
 	isScheduled   bool
 	holds         holdState
+	// guardCount counts the requests between GuardSize and its finish.
+	guardCount int
 	// isOutdated states that another mount may have changed the size. It matters only without users, when no recall sets the marker.
 	isOutdated bool
 	// hasLeaseCheck states that checkAppenderLease is scheduled, and hasHadLock that a lock on the file was granted.
@@ -202,16 +204,12 @@ func (cache *Cache) RefreshSizeForLock(ctx context.Context, file uint64) {
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		hasUsers, pages.restoration.hasHadLock = pages.userCount > 0, true
+		pages.restoration.holds.count = 0
 		isExact = pages.expiry != 0 && pages.size.announced < SizeMarker && !pages.size.isUncertain()
 	})
 	if !hasUsers {
 		cache.refreshUnleasedSize(ctx, file)
-		return
-	} else if isExact {
-		return
-	}
-	fetch := func() (volume.Attributes, error) { return cache.backend.GetAttributes(ctx, file) }
-	if grant, _ := cache.FetchAttributes(ctx, fetch, SizeFromKernel, Requester{}); grant.sizeReader != nil {
-		cache.updateNode(file, func(node *node) { node.pages.finishPendingReply() }) // No thread reads the size after a reply.
+	} else if !isExact {
+		_ = cache.fetchExactSize(ctx, file)
 	}
 }

@@ -83,7 +83,7 @@ func (cache *Cache) lacksLeaseForStores(file uint64) bool {
 // RecordWriteBack records that pages of file have bytes that are not saved, and returns their origin. It precedes the reply to their write-back.
 func (cache *Cache) RecordWriteBack(file uint64) (origin filebuffer.PageOrigin) {
 	cache.updateNode(file, func(node *node) {
-		node.pages.version.isBuffered = true
+		node.pages.version.isBuffered, node.pages.restoration.holds.count = true, 0
 		origin = node.pages.origins.getOldestOrigin()
 	})
 	return origin
@@ -96,16 +96,20 @@ func (pages *pageState) outdateUnsavedPages() {
 	}
 }
 
-// recallFile is revokeFile for a recall.
-func (cache *Cache) recallFile(file uint64) {
+// recallFile is revokeFile for a recall. isLocked is the result of hasLockedAppender, with which a hold precedes the marker.
+func (cache *Cache) recallFile(file uint64) (isLocked bool) {
 	pages := cache.updatePages(file, func(node *node) {
 		if node.openCount > 0 {
 			node.pages.recallingCount++
 		}
 	})
+	if isLocked = cache.hasLockedAppender(file); isLocked {
+		cache.holdAppends(file, (*pageState).admitLockedHold, lockedHoldTimeout)
+	}
 	if cache.revokeFile(file); pages != nil {
 		cache.updateNode(file, func(*node) { pages.recallingCount-- })
 	}
+	return isLocked
 }
 
 // IsDropUrgent reports whether a drop of the pages of file must not wait until their stores are applied. That needs the write

@@ -23,6 +23,8 @@ func TestDiscardedStoresOfAClosedFileAreDroppedAtItsNextOpen(t *testing.T) {
 
 func (*leasedFile) RetainWriteLease(uint64) bool { return true }
 
+func (*leasedFile) HasExclusiveLock(uint64) bool { return false }
+
 // restoredFile is a leasedFile that counts its lookups.
 type restoredFile struct {
 	*leasedFile

@@ -30,6 +30,11 @@ func (writer *fileWriter) mayWriteThrough(handle *Handle, write *writeRequest) b
 	return isSmall && (isAppendOnly || !writer.state.hasExclusiveLock())
 }
 
+// HasExclusiveLock reports whether this mount has an exclusive lock on any range of file. It never waits for a request.
+func (volume *Volume) HasExclusiveLock(file uint64) bool {
+	return volume.states.findState(file).hasExclusiveLock()
+}
+
 // hasExclusiveLock reports whether the owner has granted this mount one on any range of file.
 func (file *inodeState) hasExclusiveLock() bool {
 	table := file.locks.Load()
