@@ -46,3 +46,10 @@ A majority that missed the restore serves the mounts that missed it too: none of
 
 With `-disk-seeds 10`, seeds 4 and 7 of `TestRandomStartsOfSitesOnOtherMachines` end with a suspended site, on this version and on 10fae959 alike. In seed 4, two rebooted machines have their own disks rejected
 after they have run on copies, which is the symptom of [bug 128](bug-128-disks-rejected-after-copies.md). No restore is involved, so generations do not change it.
+
+## One deletion too many
+
+The exchange of verdicts with a removed node that serves in another history was deleted with the inference, because it seemed to serve only that. It is also how such a node learns that its disk lacks a state which
+the site has seen. Without it, two removed machines that returned on the disks of an undeclared fork confirmed each other, and served their files to new mounts: a stale read that 10fae959 does not have.
+`TestRemovedNodesThatMissedARestoreDoNotSuspendTheSite` failed for it in 9 of 47 runs under load, and with 20 new mounts instead of one in 10 of 10. The exchange is back. The site still ignores the removed nodes' verdicts.
+Obeying every removal would also have stopped them, but would let an abandoned branch stop the nodes that it has removed (bug 137).

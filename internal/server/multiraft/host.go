@@ -259,6 +259,14 @@ func (host *Host) AgreesWith(node uint32, runID uint64) bool {
 // ObeysRemoval returns the result of core.Node.ObeysRemoval.
 func (host *Host) ObeysRemoval(history *pb.SiteHistory) bool { return host.node.ObeysRemoval(history) }
 
+// SharesSiteHistory returns the result of core.Node.SharesSiteHistory.
+func (host *Host) SharesSiteHistory(history *pb.SiteHistory) bool {
+	return host.node.SharesSiteHistory(history)
+}
+
+// RequestVerdict calls core.Node.RequestVerdict.
+func (host *Host) RequestVerdict(node uint32) { host.node.RequestVerdict(node) }
+
 // AcceptDisk calls core.Node.AcceptDisk.
 func (host *Host) AcceptDisk() { host.node.AcceptDisk() }
 

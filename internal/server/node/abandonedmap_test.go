@@ -143,5 +143,7 @@ func TestRemovedNodesThatMissedARestoreDoNotSuspendTheSite(t *testing.T) {
 			t.Fatalf("the site is suspended: %s", suspension)
 		}
 	}
-	newTestMount(c, 1).verifyFiles(t, files)
+	for range 20 { // Each new mount may ask the removed nodes first.
+		newTestMount(c, 1).verifyFiles(t, files)
+	}
 }

@@ -160,7 +160,7 @@ func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) 
 		return err
 	}
 	if slices.Contains(siteMap.RemovedNodes, sender) {
-		announcer.answerRemovedNode(conn, siteMap)
+		announcer.answerRemovedNode(conn, update, siteMap)
 		return nil
 	}
 	update.Node = sender
@@ -186,11 +186,16 @@ func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) 
 	return nil
 }
 
-// answerRemovedNode tells the peer of conn to exit, because nobody dials a removed node.
-func (announcer *announcer) answerRemovedNode(conn *transport.Conn, siteMap *pb.SiteMap) {
+// answerRemovedNode tells the sender of update to exit, because nobody dials a removed node. One that serves in another
+// history does not obey that, so it also gets a verdict, which shows whether its disk lacks a state that this node has seen.
+func (announcer *announcer) answerRemovedNode(conn *transport.Conn, update *pb.SiteUpdate, siteMap *pb.SiteMap) {
 	node, identity := announcer.node, announcer.node.identity.Load()
 	if sharesMap(identity) && identity.IsServing {
 		conn.Send(transport.ServiceSiteMap, state.Encode(&pb.SiteUpdate{MapVersion: siteMap.Version, Map: siteMap, IsServing: true, History: node.admission.history.Load()}))
+	}
+	if update.IsServing && !node.host.SharesSiteHistory(update.History) {
+		node.lan.shareConn(conn)
+		node.host.RequestVerdict(conn.GetPeerIdentity().Node)
 	}
 }
 

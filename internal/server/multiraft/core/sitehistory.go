@@ -62,11 +62,17 @@ func getLastRunStart(history *pb.SiteHistory) *pb.SitePosition {
 // ObeysRemoval reports whether this node is to exit because a node that serves in history has removed it. Either may run
 // on a wrong disk, so no copy obeys before it has served, and a disk of another history only if no peer confirms it.
 func (node *Node) ObeysRemoval(history *pb.SiteHistory) (isObeyed bool) {
+	isShared := node.SharesSiteHistory(history)
 	node.runStep(func() {
 		own := &node.identity
-		isShared := len(history.GetRuns()) > 0 && !haveDiverged(own.siteHistory, history)
 		isUnconfirmed := !node.isVerified() && node.now >= own.verificationTime
 		isObeyed = !own.disk.IsSuspect && (isShared || isUnconfirmed)
 	})
 	return isObeyed
+}
+
+// SharesSiteHistory reports whether history has a run, and has not diverged from the one that this disk has served in.
+func (node *Node) SharesSiteHistory(history *pb.SiteHistory) (isShared bool) {
+	node.runStep(func() { isShared = len(history.GetRuns()) > 0 && !haveDiverged(node.identity.siteHistory, history) })
+	return isShared
 }

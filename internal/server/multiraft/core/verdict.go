@@ -160,6 +160,11 @@ func (node *Node) recordReplacements() {
 	}
 }
 
+// RequestVerdict starts an exchange of verdicts with node number, which need not be a listed peer.
+func (node *Node) RequestVerdict(number uint32) {
+	node.runStep(func() { node.requestVerdict(node.getPeer(number)) })
+}
+
 func (node *Node) requestVerdict(remote *peer) {
 	envelope := node.getEnvelope(remote, LaneControl)
 	envelope.NeedsVerdict, envelope.RequestTime = true, int64(node.now)
