@@ -124,20 +124,46 @@ func TestOutdatedDiskVotesButDoesNotCountAsACopy(t *testing.T) {
 	test.verifyMetadataAndFiles()
 }
 
+// startDrain adds node 4, calls afterStart, and begins to drain node 1.
+func (test *copyTest) startDrain(afterStart func()) <-chan error {
+	requireNoError(test.t, test.Admin.AddNode(test.t.Context(), test.GetConfig(0).GetSite(1), test.DeclareNode(1, true)))
+	test.StartNode(4)
+	afterStart()
+	drained := make(chan error, 1)
+	go func() { drained <- test.Admin.DrainNode(test.t.Context(), 1, 1, func(int) {}) }()
+	return drained
+}
+
 func TestDrainedNodeKeepsItsExtentsUntilTheyAreCopied(t *testing.T) {
 	t.Parallel()
 	test := startCopyTest(t)
-	if err := test.Admin.AddNode(t.Context(), test.GetConfig(0).GetSite(1), test.DeclareNode(1, true)); err != nil {
-		t.Fatal(err)
-	}
 	test.blockedNode = 4
-	test.StartNode(4)
-	drained := make(chan error, 1)
-	go func() { drained <- test.Admin.DrainNode(t.Context(), 1, 1, func(int) {}) }()
+	drained := test.startDrain(func() {})
 	test.WaitUntil("node 4 votes, and has no space for the extents", func() bool {
 		status := test.Admin.GetSiteStatus(t.Context(), 1)
 		return status.Rebuild != nil && status.Rebuild.BlockedReplicaCount == 1 && slices.Contains(status.Map.Shards[0].Voters, 4) && len(status.ShardsLackingVoters) == 0
 	})
+	test.requireDrainToWait(drained)
+}
+
+// Node 4 has space, and so becomes the learner, but cannot create a segment until its next start.
+func TestDrainedNodeKeepsItsExtentsWhileTheirCopyFails(t *testing.T) {
+	t.Parallel()
+	test := startCopyTest(t)
+	drained := test.startDrain(func() {
+		requireNoError(t, os.Remove(filepath.Join(test.GetDataDirectory(4), "extents", "segments")))
+	})
+	test.WaitUntil("node 4 votes, and has failed to store an extent", func() bool {
+		status := test.Admin.GetSiteStatus(t.Context(), 1)
+		return status.IsReachable && status.GetNode(4).Degradation != nil && slices.Contains(status.Map.Shards[0].Voters, 4)
+	})
+	time.Sleep(3 * time.Second) // A learner that took its failure for success would be promoted meanwhile.
+	test.requireDrainToWait(drained)
+}
+
+// requireDrainToWait checks that node 1 keeps its extents until node 4 restarts and copies them.
+func (test *copyTest) requireDrainToWait(drained <-chan error) {
+	t := test.t
 	test.WaitUntil("node 1 has only its extents left", func() bool { return getNodeStatus(t, test.Cluster, 1).ReplicaCount == 1 })
 	if err := test.Admin.RemoveNode(t.Context(), 1, 1); err == nil {
 		t.Fatal("node 1 was removed before its extents were copied")
