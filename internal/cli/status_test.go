@@ -13,7 +13,10 @@ import (
 func TestServingSiteNamesTheCauseOfALeaderlessShard(t *testing.T) {
 	const cause = "tokyo-3 has seen a state that the disk of tokyo-2 lacks"
 	response := &pb.AdminResponse{
-		Map: &pb.SiteMap{Site: 1, MapGroup: &pb.ReplicaSet{}, Shards: []*pb.ReplicaSet{{Voters: []uint32{1, 2, 3}}}},
+		Map: &pb.SiteMap{
+			Site: 1, MapGroup: &pb.ReplicaSet{}, Shards: []*pb.ReplicaSet{{Voters: []uint32{1, 2, 3}}},
+			Nodes: []*pb.SiteNode{{Number: 1}, {Number: 2}, {Number: 3}},
+		},
 		Nodes: []*pb.NodeStatus{
 			{Node: 1, IsVerified: true}, {Node: 3, Suspension: "tokyo-3 is waiting for tokyo-2"}, {Node: 2, Suspension: cause, IsOutdated: true},
 		},
