@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
@@ -72,7 +73,15 @@ func TestOpenIsRefusedOnceTheMountHasLostItsRoot(t *testing.T) {
 	first, second := startTwoMounts(t)
 	harness.RequireNoError(t, os.WriteFile(first.getPath("scene"), nil, 0o644))
 	root := int(openTestFile(t, second.mountPoint, os.O_RDONLY).Fd())
-	harness.RequireNoError(t, second.detachMount())
+	var status unix.Stat_t
+	harness.RequireNoError(t, errors.Join(unix.Fstat(root, &status), second.detachMount()))
+	// A mount namespace that a concurrent test has created has a copy of the mount, through which that still reaches its root.
+	harness.WaitUntil(t, "no mount namespace shows the root", func() error {
+		for path := range procfs.IterateRootPaths(int(unix.Major(status.Dev)), int(unix.Minor(status.Dev))) {
+			return fmt.Errorf("%s shows it", path)
+		}
+		return nil
+	})
 	for name, flags := range map[string]int{"scene": unix.O_RDONLY, "added": unix.O_CREAT | unix.O_WRONLY} {
 		descriptor, err := unix.Openat(root, name, flags|unix.O_CLOEXEC, 0o644)
 		expectErrno(t, "open of "+name, err, syscall.EACCES)
