@@ -24,3 +24,8 @@ The cost is one `openat2`, or one thread, for each clone.
 
 `history/change_in_root_deadlocks_size_lookup` fails without the fix and passes with it (7.3.0-fc-v892). With `--no-clone`, a seccomp filter
 refuses `open_tree` in place of a missing capability, and the script is expected to fail.
+
+## A regression with format 4
+
+`change_in_root_deadlocks_size_lookup.py` fails again on a mount as root: in 1 of 3 runs at 8d309367, 0 of 3 at 958280f2 and 1 of 2 at c6578083, against 0 of 8 at 10fae959. Each run had 4 cores.
+`SEEK_END` waits in `fuse_file_llseek`, `link` in `vfs_link`, and a page fault and a `pwrite` for a page, 20 s after the load has ended. The cause is not known, and no fix has been tried.
