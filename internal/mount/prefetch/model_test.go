@@ -109,6 +109,8 @@ func (sim *model) GetCachedChild(directory uint64, name string) uint64 {
 	return sim.entries[directory][index].Child
 }
 
+func (sim *model) DropGuess(id uint64) { delete(sim.hasData, id) }
+
 func (*model) GetLink(site uint32) *pb.LinkEstimate {
 	return &pb.LinkEstimate{Site: site, RoundTripNs: int64(roundTrip), BytesPerSecond: linkRate}
 }

@@ -101,6 +101,9 @@ type planner struct {
 	pausedUntil      clock.Instant
 	// overloadedUntil is the end of the pause after a slow miss at the own site.
 	overloadedUntil clock.Instant
+	// prunedAt is the time of the last pruneTree.
+	prunedAt            clock.Instant
+	pendingListingCount int
 
 	// These belong to one call of planSpeculation.
 	candidates     candidateHeap
@@ -199,7 +202,7 @@ func (plan *planner) discardFullTree() {
 	default:
 		plan.speculationPause = 0
 	}
-	plan.evidence = evidence{tree: newTree(plan.view)}
+	plan.discardEvidence()
 }
 
 // checkEvidence takes an access that has stalled on the WAN, and revises the evidence if it is outdated.
@@ -214,7 +217,7 @@ func (plan *planner) checkEvidence(access *Access, roundTrip time.Duration) {
 		plan.idleStallCount = 0
 	}
 	if plan.idleStallCount == maxIdleStallCount {
-		plan.evidence = evidence{tree: newTree(plan.view)}
+		plan.discardEvidence()
 	}
 }
 
@@ -260,6 +263,7 @@ func (plan *planner) planRequests(now clock.Instant) []*request {
 	}
 	plan.planReplays()
 	if plan.now.Sub(plan.lastUse) < activeTimeout {
+		plan.pruneTree()
 		plan.planSequences()
 		if !plan.isPaused() && plan.now >= plan.overloadedUntil {
 			plan.planSpeculation()

@@ -25,6 +25,8 @@ type View interface {
 	GetParent(directory uint64) uint64
 	// GetCachedChild returns the fragment that has name in directory, or 0 if there is none or it is unknown.
 	GetCachedChild(directory uint64, name string) uint64
+	// DropGuess evicts id from the mount unless an application has used it.
+	DropGuess(id uint64)
 	// GetLink returns the latest estimate for another site, or nil.
 	GetLink(site uint32) *pb.LinkEstimate
 	// GetProcess returns the process of thread and its parent, or zeros.

@@ -41,7 +41,7 @@ func (queue candidateHeap) Less(i, j int) bool { return queue[i].score > queue[j
 func (queue candidateHeap) Swap(i, j int)      { queue[i], queue[j] = queue[j], queue[i] }
 func (queue *candidateHeap) Push(added any)    { *queue = append(*queue, added.(candidate)) }
 func (queue *candidateHeap) Pop() any {
-	*queue = (*queue)[:len(*queue)-1]
+	*queue = slices.Delete(*queue, len(*queue)-1, len(*queue)) // It clears the element, which would retain a discarded tree.
 	return nil
 }
 
@@ -114,7 +114,7 @@ func (plan *planner) collectCandidates(dir *directory, inherited float64) {
 	}
 	isExhausted := dir.isListed && dir.pending.isEmpty()
 	for _, child := range dir.subdirectories {
-		if dir.mayEnter(child) {
+		if dir.mayEnter(child) && !plan.isWasted(child) {
 			plan.collectCandidates(child, children.subdirectory)
 		}
 		isExhausted = isExhausted && child.isExhausted
@@ -215,7 +215,7 @@ func (plan *planner) isAbsent(target *node, options loadOptions) bool {
 
 func (plan *planner) requestListing(dir *directory, probability float64) bool {
 	options, mayRequest := plan.getLoadOptions(dir.site, dir.isAbsent, probability)
-	if !mayRequest {
+	if !mayRequest || !dir.isVisited && !plan.hasRoomForListing() {
 		return false
 	}
 	options.listedFileBytes, options.maxEntries = listedFileBytes, speculativeEntryCount
@@ -226,7 +226,12 @@ func (plan *planner) requestListing(dir *directory, probability float64) bool {
 	if wasKnown {
 		options.maxEntries = uint32(min(2*max(dir.inode.EntryCount, speculativeEntryCount), plan.maxNodeCount))
 	}
+	plan.pendingListingCount++
 	plan.loadNode(&dir.node, options, dir.getListingCost()-directoryCost+2*fileCost, func() {
+		if plan.pendingListingCount--; !dir.isVisited && plan.countUnvisited() >= plan.maxNodeCount/unvisitedDivisor {
+			plan.rejectListing(dir) // The listings were longer than expected.
+			return
+		}
 		if isListed := plan.expandDirectory(dir); !isListed && plan.isAbsent(&dir.node, options) {
 			dir.isAbsent = true
 		} else if !isListed {

@@ -58,6 +58,9 @@ type directory struct {
 	// visitedHomes has a bit for the home site of each visited subdirectory.
 	visitedHomes uint32
 	lastVisit    clock.Instant
+	// lastDiscovery is the latest first visit of the directory or a subdirectory. isPruned states that pruneTree has run since.
+	lastDiscovery clock.Instant
+	isPruned      bool
 	// sequences has the files by the pattern of their names, once one of them has been opened.
 	sequences map[string]*sequence
 	// lastOpened waits for the listing.
@@ -92,10 +95,15 @@ type tree struct {
 	fileVisitCount, fileParentCount           int
 	directoryVisitCount, directoryParentCount int
 	openCount                                 int
+	// meanEntryCount is a moving average over the latest listings.
+	meanEntryCount float64
+	// wasted has the directories that pruneTree has emptied. No guess enters them until the applications enter one
+	// of the same parent. It outlasts the tree.
+	wasted map[uint64]struct{}
 }
 
 func newTree(view View) tree {
-	return tree{view: view, directories: map[uint64]*directory{}, files: map[uint64]*file{}}
+	return tree{view: view, directories: map[uint64]*directory{}, files: map[uint64]*file{}, wasted: map[uint64]struct{}{}}
 }
 
 // getDirectory returns the node of id, and adds it and its ancestors if they are new.
@@ -194,13 +202,14 @@ func (known *tree) refreshFile(target *file) {
 
 // expandDirectory adds the children of dir if the mount has its listing, and reports whether it is listed.
 func (known *tree) expandDirectory(dir *directory) bool {
-	if dir.isListed {
-		return true
+	if dir.isListed || known.directories[dir.id] != dir { // A listing can arrive after its directory has been discarded.
+		return dir.isListed
 	}
 	cached := known.refreshNode(&dir.node)
 	if dir.isListed = cached.HasData; !dir.isListed {
 		return false
 	}
+	known.meanEntryCount += (float64(len(cached.Entries)) - known.meanEntryCount) / 8
 	for _, entry := range cached.Entries {
 		if !fragment.IsDirectory(entry.Child) {
 			known.refreshFile(known.getFile(entry.Child, dir, entry.Name))
@@ -216,6 +225,12 @@ func (known *tree) visitDirectory(dir *directory, now clock.Instant) {
 	if parent := dir.parent; !dir.isVisited && parent != nil {
 		known.visitDirectory(parent, now)
 		known.directoryVisitCount++
+		dir.lastDiscovery, parent.lastDiscovery, parent.isPruned = now, now, false
+		if known.isWasted(dir) {
+			for _, sibling := range parent.subdirectories {
+				delete(known.wasted, sibling.id)
+			}
+		}
 		if parent.visitedSubdirectories++; parent.visitedSubdirectories == 1 {
 			known.directoryParentCount++
 		}

@@ -46,9 +46,22 @@ func (volume *Volume) observeLookup(ctx context.Context, directory uint64, found
 // prefetchSource implements prefetch.Source.
 type prefetchSource struct{ volume *Volume }
 
+func (source prefetchSource) peekView(id uint64, query session.Query) (view session.View, isCached bool) {
+	if fragment.IsSealed(id) {
+		return source.volume.peekView(id, query)
+	}
+	return source.volume.session.PeekWithoutUse(id, query)
+}
+
+func (source prefetchSource) DropGuess(id uint64) {
+	if !fragment.IsSealed(id) {
+		source.volume.session.DropGuess(id)
+	}
+}
+
 func (source prefetchSource) GetCached(id uint64) prefetch.Cached {
 	isDirectory := fragment.IsDirectory(id)
-	view, hasData := source.volume.peekView(id, session.Query{List: isDirectory, Content: !isDirectory})
+	view, hasData := source.peekView(id, session.Query{List: isDirectory, Content: !isDirectory})
 	if view.Inode == nil {
 		return prefetch.Cached{}
 	}
@@ -71,7 +84,7 @@ func (source prefetchSource) GetCachedChild(directory uint64, name string) uint6
 	if directory == 0 || name == "" {
 		return 0
 	}
-	view, _ := source.volume.peekView(directory, session.Query{Name: name})
+	view, _ := source.peekView(directory, session.Query{Name: name})
 	return view.Entry.GetChild()
 }
 

@@ -16,27 +16,50 @@ func (session *Session) Load(ctx context.Context, load *pb.Load, class pb.Class)
 	request, shard, now := load.CloneVT(), session.getShard(load.Fragments[0]), session.env.Now()
 	request.Fragments = request.Fragments[:0]
 	shard.mutex.Lock()
-	for _, id := range load.Fragments {
-		// A grant would replace the lease that a mutation keeps, or that a buffering writer relies on.
-		if inode, _, _ := shard.cache.GetKeptInode(id, now); inode.GetWriter() == nil && !shard.isKeptLocked(id, now) {
-			request.Fragments, request.KnownDataVersions = append(request.Fragments, id), append(request.KnownDataVersions, shard.cache.GetKnownDataVersion(id))
+	shard.cache.IgnoreUse(func() {
+		for _, id := range load.Fragments {
+			// A grant would replace the lease that a mutation keeps, or that a buffering writer relies on.
+			if inode, _, _ := shard.cache.GetKeptInode(id, now); inode.GetWriter() == nil && !shard.isKeptLocked(id, now) {
+				request.Fragments, request.KnownDataVersions = append(request.Fragments, id), append(request.KnownDataVersions, shard.cache.GetKnownDataVersion(id))
+			}
 		}
-	}
+	})
 	shard.mutex.Unlock()
 	if len(request.Fragments) == 0 {
 		return 0, nil
 	}
 	message := &pb.Message{Class: class, Body: &pb.Message_Load{Load: request}}
+	var reply *pb.Reply
 	if !load.IsForSite {
-		if reply := shard.callRelay(ctx, message); reply != nil {
-			return reply.WanBytes, nil
-		}
+		reply = shard.callRelay(ctx, message)
 	}
-	reply, err := shard.exchangeMessages(ctx, message)
+	if reply == nil {
+		reply, err = shard.exchangeMessages(ctx, message)
+	}
 	if err != nil {
 		return 0, err
 	}
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.cache.MarkGuesses(reply.Grants)
 	return reply.WanBytes, convertReplyCode(reply)
+}
+
+// PeekWithoutUse is Peek for a predictor. It does not protect the fragment from eviction.
+func (session *Session) PeekWithoutUse(id uint64, query Query) (view View, isCached bool) {
+	shard, now := session.getShard(id), session.env.Now()
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.cache.IgnoreUse(func() { view, isCached = shard.peekLocked(id, query, now) })
+	return view, isCached
+}
+
+// DropGuess evicts id if Load has brought it and nothing has read it.
+func (session *Session) DropGuess(id uint64) {
+	shard := session.getShard(id)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.cache.DropGuess(id)
 }
 
 // CallWorkingSet sends request to the owner of directory. No application waits for it, so a refusal is not logged.

@@ -12,7 +12,7 @@ const trimAgeDivisor = 8
 // trimCaches evicts excessBytes of about the least recently used fragments of all shards. An equal share
 // of each shard would include the root, which all mounts would then keep reading from one node.
 func (session *Session) trimCaches(excessBytes int, now clock.Instant) {
-	for cutoff := clock.Instant(0); excessBytes > 0; {
+	for cutoff := clock.Instant(math.MinInt64); excessBytes > 0; {
 		oldestUse := clock.Instant(math.MaxInt64)
 		for shard := range session.iterateShards {
 			shard.mutex.Lock()

@@ -3,6 +3,7 @@ package holder
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -47,5 +48,45 @@ func TestTrimEndsWhenOnlyFragmentsOfUnresolvedMutationsRemain(t *testing.T) {
 	site.session.trimCaches(1<<20, site.Now())
 	if _, isKept := site.session.PeekKept(testFile, false); !isKept {
 		t.Error("the trim ended the lease that the mutation keeps")
+	}
+}
+
+func TestGuessesEvictOnlyFragmentsThatAreNotInUse(t *testing.T) {
+	const usedCount = 80 // They fill most of the cache.
+	session := NewSession(Config{Site: testSite, ShardCount: 1, Mount: 1, CacheBytes: 64 << 10}, newFixture(t), nil)
+	cache, now := session.getShard(fragment.RootID).cache, clock.Instant(time.Hour)
+	isCached := func(sequence uint64) bool {
+		inode, _ := cache.GetRetained(fragment.NewID(testSite, 0, sequence, false))
+		return inode != nil
+	}
+	addFragments := func(first, count uint64, areRead bool) {
+		for sequence := first; sequence < first+count; sequence++ {
+			now++
+			id := fragment.NewID(testSite, 0, sequence, false)
+			reply := &pb.Reply{
+				Session: testSession, Renewal: &pb.Renewal{Expiries: []*pb.Expiry{{OwnerSite: testSite, DurationNs: 1 << 62}}},
+				Grants: []*pb.Grant{{Inode: &pb.Inode{Id: id}, Serial: 1, OwnerSite: testSite}},
+			}
+			cache.IgnoreUse(func() { cache.GetInode(id, now) })
+			cache.Accept(testSite, reply)
+			cache.MarkGuesses(reply.Grants)
+			cache.IgnoreUse(func() { cache.GetInode(id, now) })
+			if areRead {
+				cache.GetInode(id, now)
+			}
+			session.trimCaches(cache.GetUsedBytes()-session.cacheBytes, now)
+		}
+	}
+	addFragments(1, usedCount, true)
+	addFragments(1000, 1000, false)
+	for sequence := uint64(1); sequence <= usedCount; sequence++ {
+		if !isCached(sequence) {
+			t.Fatalf("guesses evicted fragment %d, which had just been read", sequence)
+		}
+	}
+	now = now.Add(time.Minute)
+	addFragments(2000, usedCount, false)
+	if isCached(1) || !isCached(2000) {
+		t.Errorf("a minute later, the idle fragment is cached: %t, and the first new guess: %t; expected only the guess", isCached(1), isCached(2000))
 	}
 }

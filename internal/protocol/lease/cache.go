@@ -26,10 +26,12 @@ type Cache struct {
 	sessions map[uint32]*heldSession
 	// lastRead is the time of the latest read. A grant counts as used then.
 	lastRead clock.Instant
-	// recency orders objects, most recently used first.
-	recency   list.List
-	usedBytes int
-	maxBytes  int
+	// recency orders objects, most recently used first. guesses has the others, which MarkGuesses has moved, the latest first.
+	recency, guesses list.List
+	// isUseIgnored is set during IgnoreUse.
+	isUseIgnored bool
+	usedBytes    int
+	maxBytes     int
 	// pinnedTimes is nil until a grant has a directory with path pins.
 	pinnedTimes *simplelru.LRU[uint64, directoryTimes]
 }
@@ -57,8 +59,10 @@ type object struct {
 	mutationCount int
 	changingNames map[string]int
 
-	element   *list.Element
-	usedBytes int
+	// wasRead states that a lease on the object has answered a read. element is in Cache.guesses if isGuess is set.
+	wasRead, isGuess bool
+	element          *list.Element
+	usedBytes        int
 }
 
 // NewCache returns a cache that evicts the least recently used fragments above maxBytes.
@@ -76,7 +80,9 @@ func (cache *Cache) getLeased(id uint64, now clock.Instant) (*object, clock.Inst
 	if expiry <= now {
 		return nil, 0
 	}
-	cache.markUsed(cached)
+	if !cache.isUseIgnored {
+		cache.markRead(cached)
+	}
 	return cached, expiry
 }
 
@@ -279,7 +285,7 @@ func (cache *Cache) deleteObject(id uint64) {
 	cached.serial = 0
 	if cached.mutationCount == 0 {
 		cache.usedBytes -= cached.usedBytes
-		cache.recency.Remove(cached.element)
+		cache.getList(cached).Remove(cached.element)
 		delete(cache.objects, id)
 	}
 }

@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"container/list"
+
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -22,28 +24,43 @@ func (cache *Cache) GetUsedBytes() int { return cache.usedBytes }
 func (cache *Cache) Trim(maxBytes int) { cache.evictObjects(maxBytes, nil) }
 
 func (cache *Cache) evictObjects(maxBytes int, excluded *object) {
-	for element := cache.recency.Back(); element != nil && cache.usedBytes > maxBytes; {
-		victim := element.Value.(*object)
-		element = element.Prev()
-		if victim != excluded {
-			cache.deleteObject(victim.inode.Id)
+	for cache.usedBytes > maxBytes {
+		victim := cache.findVictim(excluded)
+		if victim == nil {
+			return
+		}
+		cache.deleteObject(victim.inode.Id)
+	}
+}
+
+// findVictim returns the object with the lowest getEvictionTime that can be removed and is not excluded, or nil.
+func (cache *Cache) findVictim(excluded *object) (victim *object) {
+	for _, objects := range [...]*list.List{&cache.guesses, &cache.recency} {
+		for element := objects.Back(); element != nil; element = element.Prev() {
+			oldest := element.Value.(*object)
+			if oldest == excluded || oldest.mutationCount > 0 {
+				continue
+			}
+			if victim == nil || oldest.getEvictionTime() < victim.getEvictionTime() {
+				victim = oldest
+			}
+			break
 		}
 	}
+	return victim
 }
 
 func (cache *Cache) markUsed(cached *object) {
 	if cached.lastUse = cache.lastRead; cached.session != nil {
 		cached.session.lastUse = cache.lastRead
 	}
-	cache.recency.MoveToFront(cached.element)
+	cache.getList(cached).MoveToFront(cached.element)
 }
 
-// GetOldestUse returns when the least recently used fragment that Trim can remove was used, and false if there is none.
+// GetOldestUse returns the time by which the next fragment that Trim removes is ordered, and false if there is none.
 func (cache *Cache) GetOldestUse() (clock.Instant, bool) {
-	for element := cache.recency.Back(); element != nil; element = element.Prev() {
-		if cached := element.Value.(*object); cached.mutationCount == 0 {
-			return cached.lastUse, true
-		}
+	if victim := cache.findVictim(nil); victim != nil {
+		return victim.getEvictionTime(), true
 	}
 	return 0, false
 }
