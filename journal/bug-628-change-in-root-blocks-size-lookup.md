@@ -25,7 +25,21 @@ The cost is one `openat2`, or one thread, for each clone.
 `history/change_in_root_deadlocks_size_lookup` fails without the fix and passes with it (7.3.0-fc-v892). With `--no-clone`, a seccomp filter
 refuses `open_tree` in place of a missing capability, and the script is expected to fail.
 
-## A regression with format 4
+## A second deadlock with the same symptom
 
-`change_in_root_deadlocks_size_lookup.py` fails again on a mount as root: in 1 of 3 runs at 8d309367, 0 of 3 at 958280f2 and 1 of 2 at c6578083, against 0 of 8 at 10fae959. Each run had 4 cores.
-`SEEK_END` waits in `fuse_file_llseek`, `link` in `vfs_link`, and a page fault and a `pwrite` for a page, 20 s after the load has ended. The cause is not known, and no fix has been tried.
+After 10fae959, the script failed on a mount as root in 2 of 8 runs on 4 cores, and in 1 of 34 shorter runs on 3 cores. The guesses were the retained entry, the clone
+and the holds of appends. All were wrong, and the root directory has no part in it: the stacks showed no thread at the root's lock.
+
+| Waiter | Waits for |
+|---|---|
+| `pwrite`, with the inode's lock | The page of a READ |
+| That READ | A lookup that lowers the size. It repeated that lookup for up to a minute. |
+| The lookup | The end of an earlier `unlink`, until which the kernel was made to ignore each lower link count ([346](bug-346-link-misses-mapped-file.md)) |
+| The proof of that end | The inode's lock. The other proof, an interruptible sleep, never came, because the thread's next `link` waited for that lock too. |
+
+The lookup adds one link so that it needs no such order. But it did so only for 2 s, and a count that it had raised became the limit for the next `unlink`.
+
+**Rule.** No state that only the inode's lock ends may withhold the lookup of the size. It is now exempt from that order, and has the additional link until the end of the `unlink` is known.
+The other waits of a READ for that lock end by a timeout ([345](bug-345-stalled-call-stores-old-size.md)).
+
+**Test.** `TestLookupOfTheSizeIsStoredWhileTheEndOfAnUnlinkIsUnknown` fails without the fix, and has no timing.

@@ -41,7 +41,7 @@ func (cache *Cache) FetchAttributes(ctx context.Context, fetch func() (volume.At
 	defer func() { finishAcquisition() }()
 	for wait, acquisitionCount := cache.beginLeaseWait(0), 0; ; {
 		grant := cache.BeginGrant()
-		grant.mayAcquire = acquisitionCount < maxAcquisitionCount
+		grant.mayAcquire, grant.isSizeLookup = acquisitionCount < maxAcquisitionCount, use == SizeToKernel
 		attributes, err := fetch()
 		if err != nil || attributes.IsSealed || attributes.ID == 0 {
 			return grant, err

@@ -66,7 +66,7 @@ func (sent *sentAttributes) recordReply(attributes *volume.Attributes) {
 		}
 	}
 	sent.permissions, sent.content, sent.linkCount = getPermissions(attributes), getContentSerial(attributes), attributes.LinkCount
-	if sent.repliedLinkCount = attributes.LinkCount; getNow() < sent.unlinkedUntil { // The kernel may store this count first.
+	if sent.repliedLinkCount = attributes.LinkCount; sent.mayBeUnlinking() { // The kernel may store this count first.
 		sent.linkCount -= min(sent.linkCount, 1)
 	}
 }
@@ -98,6 +98,11 @@ func (sent *sentAttributes) mayLackPermissions(attributes *volume.Attributes) bo
 
 func (sent *sentAttributes) hasUnsettledPermissions() bool {
 	return sent.isUnconfirmed && getNow() < sent.permissionsSettleAt
+}
+
+// mayBeUnlinking reports whether the kernel may still subtract an unlink from the link count.
+func (sent *sentAttributes) mayBeUnlinking() bool {
+	return getNow() < sent.unlinkedUntil || sent.unlink != nil && !sent.unlink.call.hasEnded.Load()
 }
 
 // BeginUnlink precedes the removal of a name of id, which may be 0. A count from then on may lack that name before the kernel subtracts it.
@@ -158,11 +163,11 @@ func (cache *Cache) RecordUnlink(id uint64) {
 }
 
 // KeepLinkCount returns the link count for the reply to Backend.LookUpFile, which no application sees. The kernel can store
-// it before it subtracts an unlink that count lacks already.
+// it before it subtracts an unlink that count lacks already. The additional link takes the place of orderAfterUnlink.
 func (cache *Cache) KeepLinkCount(id uint64, count uint32) (kernelCount uint32) {
 	kernelCount = count
 	cache.updateNode(id, func(node *node) {
-		if count > 0 && (node.sent.linkCount > count || getNow() < node.sent.unlinkedUntil) {
+		if count > 0 && (node.sent.linkCount > count || node.sent.mayBeUnlinking()) {
 			kernelCount++
 		}
 	})

@@ -24,6 +24,9 @@ type Grant struct {
 	isInodeKnown bool
 	// isAdmitted states that FetchAttributes has prepared the kernel for the attributes, and isIgnored that it will not store them.
 	isAdmitted, isIgnored bool
+	// isSizeLookup states that the reply is that of Backend.LookUpFile. The holder of the inode's lock can be waiting for a READ
+	// that needs it, so no state that only this lock ends may make the kernel ignore it.
+	isSizeLookup bool
 	// mustKeepSize states that KeepSize must change the reply.
 	mustKeepSize bool
 	// mayAcquire states that admitAttributes may ask for the write lease.
@@ -71,7 +74,7 @@ func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) 
 		if node.sent.mayLackPermissions(attributes) {
 			node.sent.unlink = nil // The kernel must store them, even at the risk of a low link count.
 		}
-		if unlink := node.sent.unlink; unlink != nil && attributes.LinkCount < unlink.linkCount {
+		if unlink := node.sent.unlink; unlink != nil && attributes.LinkCount < unlink.linkCount && !grant.isSizeLookup {
 			overtaken = unlink
 		}
 		// A timeout on a file that other mounts keep changing would delay each change.

@@ -1,6 +1,10 @@
 package kernelcache
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+)
 
 // The kernel subtracts an unlink after its reply, and may store the result of a lookup of the size before that.
 func TestLookupOfTheSizeDoesNotAnticipateAnUnlink(t *testing.T) {
@@ -72,4 +76,31 @@ func TestKernelIgnoresALinkCountThatOvertakesAnUnlink(t *testing.T) {
 	file.cache.updateNode(file.id, func(node *node) { node.sent.permissions.mode |= 0o700 })
 	checkReply("with a new mode", 1, 0)
 	checkReply("with that mode again", 1, 0)
+}
+
+// The holder of the inode's lock waits for a READ, and that for the lookup. So nothing can prove the end of the unlink.
+func TestLookupOfTheSizeIsStoredWhileTheEndOfAnUnlinkIsUnknown(t *testing.T) {
+	for _, linkCount := range []uint32{0, 1} {
+		file := &invalidatedFile{leasedFile: openLeasedFile(100)}
+		locked := &stalledFile{leasedFile: file.leasedFile, unlocked: make(chan struct{})}
+		t.Cleanup(func() { close(locked.unlocked) })
+		file.cache.kernel, file.cache.backend = file, locked
+		attributes, grant := file.buildAttributes(), file.cache.BeginGrant()
+		attributes.LinkCount = 2
+		grant.AddAttributes(file.id, &attributes)
+		file.cache.BeginUnlink(file.id, 0).RecordReply()
+		file.cache.RecordUnlink(file.id)
+		file.cache.updateNode(file.id, func(node *node) { node.sent.unlinkedUntil = 0 })
+
+		attributes.LinkCount, file.invalidationCount = linkCount, 0
+		grant, err := file.cache.FetchAttributes(t.Context(), func() (volume.Attributes, error) { return attributes, nil }, SizeToKernel, Requester{})
+		attributes.LinkCount = file.cache.KeepLinkCount(file.id, linkCount)
+		grant.AddInode(1, &attributes)
+		if err != nil || file.invalidationCount != 0 {
+			t.Errorf("with the link count %d, %d invalidations precede the lookup's reply (error %v), expected 0", linkCount, file.invalidationCount, err)
+		}
+		if linkCount > 0 && attributes.LinkCount <= linkCount {
+			t.Errorf("the lookup has the link count %d, expected more than %d", attributes.LinkCount, linkCount)
+		}
+	}
 }
