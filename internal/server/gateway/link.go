@@ -51,6 +51,9 @@ type link struct {
 	// ownContactTime is that of this node. Reports carry only this one, because a time that
 	// circulated between nodes would advance by the delay of every report.
 	ownContactTime time.Duration
+	// relayedContactTime is the last known round trip through a third site. It never decreases, whereas the news of
+	// a relay does: a standby egress has old news, and a node that has just started has none.
+	relayedContactTime time.Duration
 	// refusalOrigin is when this process started or resumed. Earlier silence does not count.
 	refusalOrigin time.Duration
 	// nextRateResetTime is the earliest time at which a cut discards the rate estimate.
@@ -80,7 +83,7 @@ func (i *ingress) isHealthy() bool {
 
 func newLink(g *Gateway, site uint32) *link {
 	l := &link{gateway: g, site: site, sessions: map[uint64]*session{}, forwardedCalls: map[*forwardedCall]bool{}, refusalOrigin: g.getTime()}
-	l.contactTime, l.ownContactTime = noContactTime, noContactTime
+	l.contactTime, l.ownContactTime, l.relayedContactTime = noContactTime, noContactTime, noContactTime
 	l.rate.Store(initialRate)
 	return l
 }

@@ -110,12 +110,14 @@ func (g *Gateway) GetSilence(site uint32) time.Duration {
 }
 
 // getSilence returns for how long no route has completed a round trip, as far as a running node of this site has seen.
+// Each tick calls it, and so records the round trips of the relays.
 func (l *link) getSilence() time.Duration {
+	relayedTime := noContactTime
+	l.gateway.visitRelays(l.site, func(route contact) { relayedTime = max(relayedTime, route.time) })
 	l.mutex.Lock()
-	lastTime := max(l.contactTime, l.getSilenceOrigin())
-	l.mutex.Unlock()
-	l.gateway.visitRelays(l.site, func(route contact) { lastTime = max(lastTime, route.time) })
-	return l.gateway.getTime() - lastTime
+	defer l.mutex.Unlock()
+	l.relayedContactTime = max(l.relayedContactTime, relayedTime)
+	return l.gateway.getTime() - max(l.contactTime, l.relayedContactTime, l.getSilenceOrigin())
 }
 
 // getSilenceOrigin is refusalOrigin, or an earlier time if all other live nodes have since reported a longer silence.
