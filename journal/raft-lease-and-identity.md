@@ -100,3 +100,12 @@ Removing each safeguard in turn showed three gaps in the tests, which are closed
 | Comparing generations; founding with all nodes | One scenario each |
 | Truncating only flushed entries | At first nothing: the node discarded its disk and recovered. Now random faults check that no intact disk is discarded. |
 | Postponing timeouts after a stall; rewriting uncommitted entries | One scenario each |
+
+## Disk identity as its own package
+
+The rules had grown to 770 lines inside the Raft core, whose other files read and wrote their fields in 40 places. `diskidentity.Machine` now has
+them, and knows the groups through 13 methods of a `Host`. To show that the move changed nothing, a temporary hook summed a hash of each envelope
+of all `raftsim` tests: 5,792,159 envelopes and the same sum before and after.
+
+`core/contract_test.go` pins what the core assumes of the library beyond its documentation. A transfer now checks that the leader has
+stepped down before it sends `MsgTimeoutNow`, since the lease's safety depends on that.

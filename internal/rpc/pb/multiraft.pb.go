@@ -1403,7 +1403,7 @@ type RaftVerdict struct {
 	VoterGroups []uint32 `protobuf:"varint,6,rep,packed,name=voter_groups,json=voterGroups,proto3" json:"voter_groups,omitempty"`
 	// led_groups lists the groups that the sender leads with a majority that excludes the receiver.
 	LedGroups []uint32 `protobuf:"varint,7,rep,packed,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
-	// is_disk_suspect and is_disk_emptied are those of the sender's core.DiskAssessment.
+	// is_disk_suspect and is_disk_emptied are those of the sender's diskidentity.DiskAssessment.
 	IsDiskSuspect bool `protobuf:"varint,8,opt,name=is_disk_suspect,json=isDiskSuspect,proto3" json:"is_disk_suspect,omitempty"`
 	IsDiskEmptied bool `protobuf:"varint,9,opt,name=is_disk_emptied,json=isDiskEmptied,proto3" json:"is_disk_emptied,omitempty"`
 	// lacks_served_state means that the disk is outdated by a state that the receiver has served from.

@@ -26,6 +26,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/health"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft/core"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/diskidentity"
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft/pebblestore"
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft/wal"
 )
@@ -49,13 +50,13 @@ type (
 	// Member is one replica of a group.
 	Member = core.Member
 	// IdentityStatus describes the relation of a node to its site.
-	IdentityStatus = core.IdentityStatus
+	IdentityStatus = diskidentity.Status
 	// DiskHistory is the sequence of states that a disk has been in.
-	DiskHistory = core.DiskHistory
+	DiskHistory = diskidentity.DiskHistory
 	// DiskPosition is one state of a disk.
-	DiskPosition = core.DiskPosition
+	DiskPosition = diskidentity.DiskPosition
 	// DiskAssessment is what a node knows about its disk without its peers.
-	DiskAssessment = core.DiskAssessment
+	DiskAssessment = diskidentity.DiskAssessment
 )
 
 // The lanes to a peer. They must be separate connections, so that heartbeats never wait for entries.

@@ -12,10 +12,8 @@
 //     of voters answered. A replica neither votes nor campaigns for voteDelay after it answered a
 //     heartbeat or started. The only exception is the election that a leader starts after it has
 //     stepped down.
-//   - A replica ID is used by one incarnation of one node. Two nodes exchange Raft messages only
-//     while each one's disk descends from the state that the other last saw.
-//   - A node whose disk is empty or outdated takes a new incarnation, and leaders replace its replicas
-//     with learners. It does so only while each of its groups has a leader without it.
+//   - A replica ID is used by one incarnation of one node (package diskidentity). Leaders replace the
+//     replicas of an earlier incarnation with learners.
 //   - A degraded node (package health) leads a group only while no other voter is fit to.
 //   - Entries that are not applied are in memory. Entries leave the log only after the store has
 //     made their effects durable.

@@ -8,6 +8,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
 	"github.com/guhl-pictures/roamfs/internal/rpc/health"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/diskidentity"
 )
 
 // Application is the replicated state machine of one group.
@@ -54,10 +55,10 @@ type Config struct {
 	// apply. Each may be nil.
 	GetConditions  func() health.Conditions
 	OnHealthChange func(*pb.Degradation)
-	// AssessDisk is called once, before the node writes. nil means the zero DiskAssessment.
-	AssessDisk func(DiskHistory) DiskAssessment
+	// AssessDisk is called once, before the node writes. nil means the zero diskidentity.DiskAssessment.
+	AssessDisk func(diskidentity.DiskHistory) diskidentity.DiskAssessment
 	// OnDurable is called for each batch of the log, before its effects and without the node's lock. It may be nil.
-	OnDurable func(DiskPosition)
+	OnDurable func(diskidentity.DiskPosition)
 	// IsSiteAdmitted reports whether the site's disks were found current, and HasCurrentPlacements whether SetPlacement has
 	// been given the placements of the peers that serve. The rules of IsReadyToVote apply. nil means true.
 	IsSiteAdmitted, HasCurrentPlacements func() bool
@@ -66,17 +67,17 @@ type Config struct {
 	// MayElect reports whether this node may vote for a replica, its own included, whose log ends with the given
 	// entry. The rules of IsReadyToVote apply. nil means true.
 	MayElect func(group uint32, lastTerm, lastIndex uint64) bool
-	// OnIdentityChange reports that GetIdentityStatus or AgreesWith has another result. The rules of IsReadyToVote apply. It may be nil.
+	// OnIdentityChange reports that GetStatus or AgreesWith of the diskidentity.Machine has another result. The rules of IsReadyToVote apply. It may be nil.
 	OnIdentityChange func()
 	Logger           *slog.Logger
 }
 
 func (config Config) addDefaults() Config {
 	if config.AssessDisk == nil {
-		config.AssessDisk = func(DiskHistory) DiskAssessment { return DiskAssessment{} }
+		config.AssessDisk = func(diskidentity.DiskHistory) diskidentity.DiskAssessment { return diskidentity.DiskAssessment{} }
 	}
 	if config.OnDurable == nil {
-		config.OnDurable = func(DiskPosition) {}
+		config.OnDurable = func(diskidentity.DiskPosition) {}
 	}
 	if config.IsSiteAdmitted == nil {
 		config.IsSiteAdmitted = func() bool { return true }

@@ -66,12 +66,12 @@ func (local *replica) runElectionTimer() {
 // voter is still admitted. A new site has nothing to lose.
 func (node *Node) mayParticipate(group uint32) bool {
 	config := &node.config
-	return config.NeedsAdmission == nil || !config.NeedsAdmission(group) || node.identity.startGeneration == 0 || config.IsSiteAdmitted()
+	return config.NeedsAdmission == nil || !config.NeedsAdmission(group) || node.identity.HasStartedEmpty() || config.IsSiteAdmitted()
 }
 
 func (local *replica) mayElect(lastTerm, lastIndex uint64) bool {
 	mayElect := local.node.config.MayElect
-	return mayElect == nil || local.node.identity.startGeneration == 0 || mayElect(local.group.number, lastTerm, lastIndex)
+	return mayElect == nil || local.node.identity.HasStartedEmpty() || mayElect(local.group.number, lastTerm, lastIndex)
 }
 
 func (local *replica) mayCampaign() bool {
@@ -102,7 +102,7 @@ func (node *Node) receiveHeartbeat(remote *peer, heartbeat *pb.RaftHeartbeat) {
 	}
 	local := node.findReplica(heartbeat.Group, heartbeat.To)
 	switch {
-	case node.identity.phase != phaseVerified || !node.mayParticipate(heartbeat.Group):
+	case !node.identity.HasStartedReplicas() || !node.mayParticipate(heartbeat.Group):
 		return
 	case local == nil:
 		reply.IsAbsent = true
@@ -111,7 +111,7 @@ func (node *Node) receiveHeartbeat(remote *peer, heartbeat *pb.RaftHeartbeat) {
 	case heartbeat.CommitIndex > local.lastIndex:
 		node.config.Logger.Warn("the log is shorter than this node once acknowledged",
 			"group", heartbeat.Group, "last_index", local.lastIndex, "acknowledged_index", heartbeat.CommitIndex)
-		node.renewIdentity()
+		node.identity.RenewIncarnation()
 		return
 	default:
 		local.followLeader(heartbeat)

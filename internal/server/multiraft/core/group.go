@@ -8,6 +8,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/diskidentity"
 )
 
 // Group is the local end of one Raft group. It outlives the local replicas of the group.
@@ -111,13 +112,13 @@ func (group *Group) getLeader() *leader {
 // hasOwnState is false for the state of an earlier incarnation. That may be from an abandoned history, whose
 // serials the group uses again. The tombstones of formats 1 and 2 name no incarnation.
 func (group *Group) hasOwnState() bool {
-	return group != nil && group.state != nil && (group.state.Incarnation == group.node.identity.incarnation || group.state.Incarnation == emptyIncarnation)
+	return group != nil && group.state != nil && (group.state.Incarnation == group.node.identity.GetIncarnation() || group.state.Incarnation == diskidentity.EmptyIncarnation)
 }
 
 // startReplica runs the replica in state, unless it belongs to an earlier incarnation.
 func (group *Group) startReplica() {
-	own := &group.node.identity
-	if own.phase != phaseVerified || group.isReplacing || group.state.GetMembership() == nil || group.state.Incarnation != own.incarnation {
+	identity := group.node.identity
+	if !identity.HasStartedReplicas() || group.isReplacing || group.state.GetMembership() == nil || group.state.Incarnation != identity.GetIncarnation() {
 		return
 	}
 	if hasRemovedReplica(group.state.Membership, group.state.ReplicaId) {

@@ -23,7 +23,7 @@ func (node *Node) runHealthTick(lateness time.Duration) {
 	if node.config.GetConditions != nil {
 		conditions = node.config.GetConditions()
 	}
-	if node.health.RunTick(node.now, conditions) && node.identity.phase == phaseVerified {
+	if node.health.RunTick(node.now, conditions) && node.identity.HasStartedReplicas() {
 		for remote := range node.iterateGroupPeers {
 			remote.needsEcho = true
 			node.getEnvelope(remote, LaneControl)
@@ -57,7 +57,7 @@ func (node *Node) receiveHealthReport(remote *peer, report *pb.HealthReport) {
 	if lateness := node.now.Sub(max(node.heartbeatTime, node.healthTime)); lateness > heartbeatInterval {
 		node.runHealthTick(lateness)
 	}
-	node.health.ReceiveReport(node.now, remote.node, remote.agreedRunID, report)
+	node.health.ReceiveReport(node.now, remote.node, node.identity.GetAgreedRunID(remote.node), report)
 	if report.NeedsEcho {
 		node.getEnvelope(remote, LaneControl)
 	}

@@ -84,8 +84,13 @@ func (current *leader) endLeadership() {
 // first quorum check marks all followers inactive, so the second one fails unless it is alone.
 func (current *leader) stepDown() {
 	for range 2 {
-		current.replica.stepMessage(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+		current.replica.stepMessage(newQuorumCheck())
 	}
+}
+
+// newQuorumCheck names a sender from which the library accepts a local message.
+func newQuorumCheck() *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)}
 }
 
 // updateFollowers follows a change of the membership. The lease may shrink.

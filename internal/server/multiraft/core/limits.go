@@ -36,10 +36,6 @@ const (
 	logStallTimeout = 2 * time.Second
 	// statusInterval is the longest time between disk generations, and between reports of them.
 	statusInterval = time.Second
-	// verificationTimeout is how long a starting node waits for the verdict of a silent witness.
-	verificationTimeout = 2 * time.Second
-	// verdictLifetime is how long after its request a verdict proves that a group has a leader.
-	verdictLifetime = time.Second
 	// snapshotRetryDelay separates a failed snapshot from the next attempt.
 	snapshotRetryDelay = 300 * time.Millisecond
 	// retransmissionRate, in bytes per second, is the slowest transfer that is not taken for a loss.

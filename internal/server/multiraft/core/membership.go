@@ -153,3 +153,10 @@ func (local *replica) applyMembership(previous, next *pb.RaftMembership) *pb.Raf
 	}
 	return next
 }
+
+func listVoterNodes(membership *pb.RaftMembership) (nodes []uint32) {
+	for _, replicaID := range listVoterIDs(membership) {
+		nodes = append(nodes, getNode(replicaID))
+	}
+	return nodes
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/health"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/diskidentity"
 )
 
 // Node holds the replicas of one node.
@@ -22,7 +23,7 @@ type Node struct {
 	random   *rand.Rand
 	isClosed bool
 
-	identity   identity
+	identity   *diskidentity.Machine
 	health     *health.Detector
 	starvation clock.StarvationMeter
 	peers      []*peer  // sorted by node
@@ -54,7 +55,6 @@ func NewNode(config Config, environment Environment, recovery *Recovery) (*Node,
 	}
 	node.timerTime, node.heartbeatTime = node.now, node.now
 	node.health = health.NewDetector(node.now, config.Node, node.handleHealthChange)
-	node.setPeers(config.Peers)
 	if err := recovery.restoreNode(node); err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func (node *Node) runTimers() clock.Instant {
 // postponeTimeouts discounts a period in which this process did not run. The silence of a peer in
 // that period says nothing about the peer.
 func (node *Node) postponeTimeouts(delay time.Duration) {
-	node.identity.verificationTime = node.identity.verificationTime.Add(delay)
+	node.identity.PostponeTimeout(delay)
 	for local := range node.iterateReplicas {
 		local.electionTime = min(local.electionTime.Add(delay), max(local.electionTime, local.drawElectionTime(voteDelay)))
 		if local.leader != nil {
@@ -144,13 +144,13 @@ func (node *Node) getStarvationAllowance() time.Duration {
 
 func (node *Node) runHeartbeatTimer() {
 	node.isOddRound = !node.isOddRound
-	node.runIdentityTimer()
+	node.identity.RunTimer()
 	for local := range node.iterateReplicas {
 		if local.leader != nil {
 			local.leader.runTimer()
 		}
 	}
-	if node.identity.phase == phaseVerified && node.now >= node.statusTime {
+	if node.identity.HasStartedReplicas() && node.now >= node.statusTime {
 		node.statusTime = node.now.Add(statusInterval - heartbeatInterval/2)
 		node.writer.needsBatch = true
 		node.sendStatus()

@@ -9,22 +9,11 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// peer is another node of the site. It is kept after the node has left, because a record of its
-// disk must outlive its membership.
+// peer is another node of the site.
 type peer struct {
+	node          uint32
 	snapshotCount int // the snapshots that are being sent to it
 
-	node      uint32
-	isListed  bool // is one of the configured peers
-	isRemoved bool // the site map lists it as removed
-
-	// record is the newest state of its disk that the peer has reported. Only a descendant replaces it.
-	record           DiskPosition
-	servedRecord     DiskPosition // is the newest record from a time when the peer was admitted
-	isUnmetSinceCopy bool         // is that of pb.RaftPeerRecord
-	isRecordChanged  bool         // the log has an older copy
-
-	agreement
 	lastSend  clock.Instant
 	needsEcho bool // applies to the next health report
 
@@ -35,30 +24,12 @@ type peer struct {
 
 // SetPeers replaces the nodes of the site.
 func (node *Node) SetPeers(nodes []uint32) {
-	node.runStep(func() { node.setPeers(nodes) })
-}
-
-func (node *Node) setPeers(nodes []uint32) {
-	for _, remote := range node.peers {
-		remote.isListed = false
-	}
-	for _, number := range nodes {
-		if number != node.config.Node {
-			node.getPeer(number).isListed = true
-		}
-	}
+	node.runStep(func() { node.identity.SetPeers(nodes) })
 }
 
 // SetRemovedPeers replaces the nodes that the site map lists as removed.
 func (node *Node) SetRemovedPeers(nodes []uint32) {
-	node.runStep(func() {
-		for _, remote := range node.peers {
-			remote.isRemoved = false
-		}
-		for _, number := range nodes {
-			node.getPeer(number).isRemoved = true
-		}
-	})
+	node.runStep(func() { node.identity.SetRemovedPeers(nodes) })
 }
 
 // getPeer returns the peer with number, which it creates if necessary.
@@ -68,6 +39,7 @@ func (node *Node) getPeer(number uint32) *peer {
 	})
 	if !found {
 		node.peers = slices.Insert(node.peers, index, &peer{node: number})
+		node.identity.AddPeer(number)
 	}
 	return node.peers[index]
 }
@@ -106,8 +78,7 @@ func (node *Node) sendEnvelope(remote *peer, lane Lane) {
 		node.addHealthReport(remote, envelope)
 	}
 	remote.lastSend = node.now
-	node.identity.addIdentity(envelope)
-	envelope.AcceptedRunId, envelope.IsAdmitted = remote.acceptedRunID, node.config.IsSiteAdmitted()
+	node.identity.AddIdentity(remote.node, envelope)
 	node.environment.Network.Send(remote.node, lane, envelope)
 }
 
@@ -134,13 +105,13 @@ func (node *Node) sendStatus() {
 		}
 	}
 	queries := node.buildMembershipQueries()
-	for _, remote := range node.peers {
+	for number := range node.identity.IterateListedPeers {
 		// A learner can be added only on a node whose incarnation is known. The verdict carries it.
-		if remote.isListed && (remote.record.Incarnation == emptyIncarnation || !remote.isAgreed()) {
-			node.requestVerdict(remote)
+		if node.identity.NeedsVerdict(number) {
+			node.identity.RequestVerdict(number)
 		}
-		if remote.isListed && (len(queries) > 0 || !hasWitness) {
-			node.getEnvelope(remote, LaneControl).MembershipQueries = queries
+		if len(queries) > 0 || !hasWitness {
+			node.getEnvelope(node.getPeer(number), LaneControl).MembershipQueries = queries
 		}
 	}
 }
@@ -151,9 +122,8 @@ func (node *Node) Receive(sender uint32, envelope *pb.RaftEnvelope) error {
 		return fmt.Errorf("invalid Raft envelope from node %d: %w", sender, err)
 	}
 	node.runStep(func() {
-		remote := node.getPeer(sender)
-		if node.checkIdentities(remote, envelope) {
-			node.dispatchEnvelope(remote, envelope)
+		if node.identity.ReceiveEnvelope(sender, envelope) {
+			node.dispatchEnvelope(node.getPeer(sender), envelope)
 		}
 	})
 	return nil
@@ -173,7 +143,7 @@ func (node *Node) dispatchEnvelope(remote *peer, envelope *pb.RaftEnvelope) {
 	}
 	for _, message := range envelope.Messages {
 		if local := node.findReplica(message.Group, message.To); local != nil && node.mayParticipate(message.Group) {
-			node.extendSiteHistory(remote.siteHistory)
+			node.identity.AdoptSiteHistory(remote.node)
 			local.receiveMessage(message)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/diskidentity"
 )
 
 // minJointVoterCount is the smallest number of voters that survives the loss of one. Fewer voters gain nothing from a joint membership.
@@ -53,7 +54,7 @@ func (current *leader) planMembership(placement []uint32) *pb.RaftMembership {
 		if number == current.node.config.Node || current.findFollower(number) != nil {
 			continue
 		}
-		if incarnation := current.node.getPeer(number).record.Incarnation; incarnation != emptyIncarnation {
+		if incarnation := current.node.identity.GetPeerIncarnation(number); incarnation != diskidentity.EmptyIncarnation {
 			addMember(membership, number, incarnation)
 			return membership
 		}
@@ -70,7 +71,7 @@ func (current *leader) planMember(membership *pb.RaftMembership, remote *followe
 	case current.hasLostDisk(remote):
 		removeMember(membership, member.ReplicaId)
 		if isPlaced {
-			addMember(membership, number, current.node.getPeer(number).record.Incarnation)
+			addMember(membership, number, current.node.identity.GetPeerIncarnation(number))
 		}
 	case isPlaced && member.IsLearner && remote.readySince != 0:
 		findMember(membership, member.ReplicaId).IsLearner = false
@@ -115,7 +116,7 @@ func (current *leader) selectOutgoingVoter(incomingNode uint32, placement []uint
 
 // hasLostDisk reports that the node of remote has a newer incarnation, so remote never acts again.
 func (current *leader) hasLostDisk(remote *follower) bool {
-	return remote.member.Incarnation < current.node.getPeer(getNode(remote.member.ReplicaId)).record.Incarnation
+	return remote.member.Incarnation < current.node.identity.GetPeerIncarnation(getNode(remote.member.ReplicaId))
 }
 
 // hasPlacedVoters reports whether every node of placement holds a voter.

@@ -2,24 +2,21 @@ package core
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/diskidentity"
 )
 
 // Recovery rebuilds the state of a node from its store and its log.
 type Recovery struct {
-	states map[uint32]*pb.RaftReplicaState
-	node   *pb.RaftNodeRecord
-	runs   []*pb.RaftRun
-	peers  map[uint32]*pb.RaftPeerRecord
+	states   map[uint32]*pb.RaftReplicaState
+	identity diskidentity.Recovery
 	// replicas holds, per group, the replica of the last record of the current incarnation.
 	replicas     map[uint32]*recoveredReplica
 	firstSegment uint64
-	siteHistory  *pb.SiteHistory
 }
 
 // recoveredReplica is the part of a replica's durable state that the log holds.
@@ -32,10 +29,7 @@ type recoveredReplica struct {
 
 // NewRecovery starts a recovery from the replica states in the store.
 func NewRecovery(states []*pb.RaftReplicaState) *Recovery {
-	recovery := &Recovery{
-		states: make(map[uint32]*pb.RaftReplicaState), node: &pb.RaftNodeRecord{},
-		peers: make(map[uint32]*pb.RaftPeerRecord), replicas: make(map[uint32]*recoveredReplica),
-	}
+	recovery := &Recovery{states: make(map[uint32]*pb.RaftReplicaState), replicas: make(map[uint32]*recoveredReplica)}
 	for _, state := range states {
 		recovery.states[state.Group] = state
 	}
@@ -44,19 +38,14 @@ func NewRecovery(states []*pb.RaftReplicaState) *Recovery {
 
 // AddBatch replays the next batch of the log. It copies the entry data that it keeps.
 func (recovery *Recovery) AddBatch(batch Batch, placement Placement) {
-	if recovery.node.Generation == 0 {
+	previous := recovery.identity.GetLatestRecord()
+	if previous.GetGeneration() == 0 {
 		recovery.firstSegment = placement.Segment
 	}
-	if batch.Node.Incarnation != recovery.node.Incarnation {
+	if batch.Node.Incarnation != previous.GetIncarnation() {
 		clear(recovery.replicas)
 	}
-	recovery.node = batch.Node
-	if len(batch.Node.Runs) > 0 {
-		recovery.runs, recovery.siteHistory = batch.Node.Runs, batch.Node.SiteHistory
-	}
-	for _, record := range batch.Node.Peers {
-		recovery.peers[record.Node] = record
-	}
+	recovery.identity.AddRecord(batch.Node)
 	for index, record := range batch.Records {
 		recovery.addRecord(record, placement.Records[index])
 	}
@@ -86,30 +75,17 @@ func (recovery *Recovery) addRecord(record *pb.RaftLogRecord, location Location)
 }
 
 func (recovery *Recovery) restoreNode(node *Node) error {
-	node.identity = identity{
-		incarnation: recovery.node.Incarnation, nextIncarnation: recovery.node.Incarnation,
-		generation: recovery.node.Generation, startGeneration: recovery.node.Generation,
-		runID: node.random.Uint64(), siteFingerprint: cmp.Or(recovery.node.SiteFingerprint, computeSiteFingerprint(node.config.InitialGroups)),
-		verificationTime: node.now.Add(verificationTimeout), isInconsistent: recovery.isInconsistent(),
-	}
-	own := &node.identity
-	own.disk = node.config.AssessDisk(DiskHistory{own.incarnation, own.generation, recovery.runs})
-	own.runs = appendRun(recovery.runs, own.runID, own.generation)
-	own.nextRuns, own.areRunsChanged = own.runs, true
-	own.siteHistory = recovery.siteHistory
+	isInconsistent := recovery.isInconsistent()
+	node.identity = diskidentity.NewMachine(node.buildIdentityConfig(), identityHost{node}, &recovery.identity, isInconsistent)
+	node.identity.SetPeers(node.config.Peers)
 	node.trimmer.roundSegment = recovery.firstSegment
-	for _, record := range recovery.peers {
-		remote := node.getPeer(record.Node)
-		remote.record, remote.isUnmetSinceCopy = DiskPosition{record.Incarnation, record.RunId, record.Generation}, record.IsUnmetSinceCopy
-		remote.servedRecord = DiskPosition{record.Incarnation, record.ServedRunId, record.ServedGeneration}
-	}
-	if node.identity.isInconsistent {
+	if isInconsistent {
 		node.config.Logger.Warn("the Raft log and the state database are from different times; the node discards its replicas")
 	}
 	for _, number := range slices.Sorted(maps.Keys(recovery.states)) {
 		group := node.openGroup(number)
 		group.state = recovery.states[number]
-		if recovered := recovery.replicas[number]; recovered != nil && recovered.log != nil && !node.identity.isInconsistent {
+		if recovered := recovery.replicas[number]; recovered != nil && recovered.log != nil && !isInconsistent {
 			if err := recovered.alignLog(group.state); err != nil {
 				return err
 			}
@@ -130,7 +106,7 @@ func (recovery *Recovery) isInconsistent() bool {
 	}
 	for _, state := range recovery.states {
 		// A founder stores its initial states before its first batch.
-		if state.Incarnation > recovery.node.Incarnation && state.AppliedIndex != initialIndex {
+		if state.Incarnation > recovery.identity.GetLatestRecord().GetIncarnation() && state.AppliedIndex != initialIndex {
 			return true
 		}
 	}

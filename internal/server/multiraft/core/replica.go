@@ -68,7 +68,7 @@ func newReplica(group *Group, recovered *recoveredReplica) *replica {
 	}
 	local.raft = local.newRawNode()
 	local.withholdVote()
-	if group.node.identity.startGeneration == 0 && state.AppliedIndex == initialIndex {
+	if group.node.identity.HasStartedEmpty() && state.AppliedIndex == initialIndex {
 		local.scheduleFirstElection()
 	}
 	local.queueEntries(nil)
@@ -89,12 +89,22 @@ func (storage raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState,
 
 func (local *replica) newRawNode() *raft.RawNode {
 	hardState := &raftpb.HardState{Term: new(local.term), Vote: new(local.vote), Commit: new(local.commitIndex)}
-	rawNode, err := raft.NewRawNode(&raft.Config{
-		ID:                        local.id,
+	storage := raftStorage{local.log, hardState, buildConfState(local.group.state.Membership)}
+	rawNode, err := raft.NewRawNode(buildRaftConfig(local.id, storage, local.group.state.AppliedIndex))
+	if err != nil {
+		panic(fmt.Errorf("start replica of group %d: %w", local.group.number, err))
+	}
+	return rawNode
+}
+
+// buildRaftConfig returns the configuration under which contract_test.go pins this package's assumptions about the library.
+func buildRaftConfig(replicaID uint64, storage raft.Storage, appliedIndex uint64) *raft.Config {
+	return &raft.Config{
+		ID:                        replicaID,
 		ElectionTick:              math.MaxInt32, // unused, as the library is never ticked
 		HeartbeatTick:             1,
-		Storage:                   raftStorage{local.log, hardState, buildConfState(local.group.state.Membership)},
-		Applied:                   local.group.state.AppliedIndex,
+		Storage:                   storage,
+		Applied:                   appliedIndex,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxMessageSize,
 		MaxCommittedSizePerReady:  maxApplySize,
@@ -107,11 +117,7 @@ func (local *replica) newRawNode() *raft.RawNode {
 		// The library cannot decode a membership, and would drop the entry that leaves a joint one.
 		// reconcileMembers proposes one change at a time.
 		DisableConfChangeValidation: true,
-	})
-	if err != nil {
-		panic(fmt.Errorf("start replica of group %d: %w", local.group.number, err))
 	}
-	return rawNode
 }
 
 func (local *replica) isRunning() bool { return local.group.replica == local }

@@ -49,8 +49,8 @@ func (node *Node) CheckSnapshot(replicaID uint64, offer *pb.RaftReplicaState) (i
 
 func (node *Node) checkSnapshot(replicaID uint64, offer *pb.RaftReplicaState) (bool, error) {
 	member := findMember(offer.Membership, replicaID)
-	if node.identity.phase != phaseVerified || getNode(replicaID) != node.config.Node || member.GetIncarnation() != node.identity.incarnation {
-		return false, fmt.Errorf("replica %#x of group %d is not for incarnation %d of node %d", replicaID, offer.Group, node.identity.incarnation, node.config.Node)
+	if !node.identity.HasStartedReplicas() || getNode(replicaID) != node.config.Node || member.GetIncarnation() != node.identity.GetIncarnation() {
+		return false, fmt.Errorf("replica %#x of group %d is not for incarnation %d of node %d", replicaID, offer.Group, node.identity.GetIncarnation(), node.config.Node)
 	}
 	group := node.findGroup(offer.Group)
 	if group != nil && group.isReplacing {
@@ -81,7 +81,7 @@ func (node *Node) InstallSnapshot(replicaID uint64, offer *pb.RaftReplicaState, 
 			return
 		}
 		state := offer.CloneVT()
-		state.ReplicaId, state.Incarnation = replicaID, node.identity.incarnation
+		state.ReplicaId, state.Incarnation = replicaID, node.identity.GetIncarnation()
 		node.config.Logger.Info("installing a snapshot", "group", state.Group, "index", state.AppliedIndex)
 		node.openGroup(state.Group).replaceRows(state, ingest, func() { done(nil) })
 	})

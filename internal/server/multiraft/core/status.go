@@ -57,51 +57,10 @@ type Member struct {
 func (node *Node) GetStatus() Status {
 	var status Status
 	node.runStep(func() {
-		status.IsVerified, status.Incarnation = node.isVerified(), node.identity.incarnation
+		status.IsVerified, status.Incarnation = node.identity.IsVerified(), node.identity.GetIncarnation()
 		status.Degradation = node.health.GetDegradation()
 		for local := range node.iterateReplicas {
 			status.Groups = append(status.Groups, local.getStatus())
-		}
-	})
-	return status
-}
-
-// IdentityStatus describes the relation of a node to its site.
-type IdentityStatus struct {
-	// VerifiedRunID is the argument with which peers call AgreesWith, or 0 unless Status.IsVerified.
-	VerifiedRunID uint64
-	Incarnation   uint64
-	// IsServing means that the site is admitted, and that a local replica has a leader.
-	IsServing bool
-	// NeedsRenewal means that the disk is empty or not part of the site's history. The node takes a new
-	// incarnation once its groups have leaders without it.
-	NeedsRenewal bool
-	// LeadingNodes lead a group of the history that serves. It is empty unless NeedsRenewal.
-	LeadingNodes []uint32
-	// ObjectingNodes have seen a state that the disk lacks, and keep the node from its groups.
-	ObjectingNodes []uint32
-	// MissingNodes have not confirmed the disk.
-	MissingNodes []uint32
-}
-
-// GetIdentityStatus is cheaper than GetStatus.
-func (node *Node) GetIdentityStatus() (status IdentityStatus) {
-	node.runStep(func() {
-		status.Incarnation, status.IsServing, status.NeedsRenewal = node.identity.incarnation, node.isServing(), node.needsRenewal()
-		for _, remote := range node.peers {
-			if status.NeedsRenewal && node.isLeading(remote) {
-				status.LeadingNodes = append(status.LeadingNodes, remote.node)
-			}
-		}
-		if node.isVerified() {
-			status.VerifiedRunID = node.identity.runID
-			return
-		}
-		status.MissingNodes = node.listMissingVerdicts()
-		for _, remote := range node.peers {
-			if node.obeysObjection(remote) {
-				status.ObjectingNodes = append(status.ObjectingNodes, remote.node)
-			}
 		}
 	})
 	return status

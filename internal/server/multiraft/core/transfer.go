@@ -1,6 +1,9 @@
 package core
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // startTransfer holds back proposals so that target can reach the end of the log.
 func (current *leader) startTransfer(target *follower) {
@@ -31,6 +34,9 @@ func (current *leader) handOverLeadership(target *follower) {
 	local := current.replica
 	local.group.lease.Store(nil)
 	current.stepDown()
+	if local.raft.BasicStatus().RaftState == raft.StateLeader {
+		return // It would renew its lease with the next heartbeats, beside the leader that the message creates.
+	}
 	current.node.sendMessage(local.group.number, &raftpb.Message{
 		Type: raftpb.MsgTimeoutNow.Enum(), From: new(local.id), To: new(target.member.ReplicaId), Term: new(current.term),
 	})

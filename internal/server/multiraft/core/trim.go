@@ -52,7 +52,7 @@ func (node *Node) flushStore() {
 
 func (node *Node) writeCheckpoint(flushedIndexes map[*replica]uint64) {
 	trimmer := &node.trimmer
-	trimmer.isFlushing, trimmer.checkpointGeneration = false, node.identity.generation+1
+	trimmer.isFlushing, trimmer.checkpointGeneration = false, node.identity.GetGeneration()+1
 	if node.writer.isWriting {
 		trimmer.checkpointGeneration++
 	}
@@ -64,10 +64,7 @@ func (node *Node) writeCheckpoint(flushedIndexes map[*replica]uint64) {
 		local.write.needsRewrite = !isBlocked && len(local.log.slots) > 0 && local.log.slots[0].location.Segment+(node.getRoundLength()+1)/2 < trimmer.roundSegment
 		local.queueEntries(nil)
 	}
-	for _, remote := range node.peers {
-		remote.isRecordChanged = true
-	}
-	node.identity.areRunsChanged, node.writer.needsBatch = true, true
+	node.identity.RequestCheckpoint()
 }
 
 // truncateLog discards flushed entries, except recent ones that a member may still need.
@@ -95,7 +92,7 @@ func (current *leader) hasFollowerCatchingUp() bool {
 // delays that, because a crash would bring its old replica back.
 func (node *Node) releaseSegments() {
 	trimmer := &node.trimmer
-	if node.identity.phase != phaseVerified || node.identity.generation < trimmer.checkpointGeneration {
+	if !node.identity.HasStartedReplicas() || node.identity.GetGeneration() < trimmer.checkpointGeneration {
 		return
 	}
 	neededSegment := trimmer.roundSegment

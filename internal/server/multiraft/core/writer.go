@@ -76,12 +76,13 @@ func (node *Node) isLogStalled() bool {
 }
 
 func (node *Node) startWrite() {
-	writer, own := &node.writer, &node.identity
-	isNeeded := own.nextIncarnation != own.incarnation || own.phase == phaseVerified && (writer.needsBatch || len(writer.queue) > 0)
+	writer := &node.writer
+	isNeeded := node.identity.HasUnsavedIncarnation() || node.identity.HasStartedReplicas() && (writer.needsBatch || len(writer.queue) > 0)
 	if writer.isWriting || !isNeeded || node.isClosed {
 		return
 	}
-	batch := Batch{Node: node.takeNodeRecord()}
+	record, position := node.identity.TakeRecord()
+	batch := Batch{Node: record}
 	var writes []recordWrite
 	for size := 0; len(writer.queue) > 0 && size < maxBatchSize; {
 		if local := takeFirst(&writer.queue); local.isRunning() {
@@ -91,29 +92,10 @@ func (node *Node) startWrite() {
 		}
 	}
 	writer.needsBatch, writer.isWriting, writer.startTime = false, true, node.now
-	position := DiskPosition{batch.Node.Incarnation, own.getNextRunID(), batch.Node.Generation}
 	node.environment.Log.Append(batch, func(placement Placement) {
 		node.config.OnDurable(position)
 		node.runStep(func() { node.finishWrite(batch.Node, writes, placement) })
 	})
-}
-
-func (node *Node) takeNodeRecord() *pb.RaftNodeRecord {
-	own := &node.identity
-	record := &pb.RaftNodeRecord{Incarnation: own.nextIncarnation, Generation: own.generation + 1, SiteFingerprint: own.siteFingerprint}
-	if own.areRunsChanged {
-		record.Runs, record.SiteHistory, own.areRunsChanged = own.nextRuns, own.siteHistory, false
-	}
-	for _, remote := range node.peers {
-		if remote.isRecordChanged {
-			remote.isRecordChanged = false
-			record.Peers = append(record.Peers, &pb.RaftPeerRecord{
-				Node: remote.node, Incarnation: remote.record.Incarnation, RunId: remote.record.RunID, Generation: remote.record.Generation,
-				IsUnmetSinceCopy: remote.isUnmetSinceCopy, ServedRunId: remote.servedRecord.RunID, ServedGeneration: remote.servedRecord.Generation,
-			})
-		}
-	}
-	return record
 }
 
 // takeRecord moves the queued write in flight. No other write of the replica is in flight.
@@ -143,7 +125,7 @@ func (node *Node) finishWrite(record *pb.RaftNodeRecord, writes []recordWrite, p
 	node.writer.recentDurations = [2]time.Duration{node.writer.recentDurations[1], node.now.Sub(node.writer.startTime)}
 	node.writer.isWriting = false
 	node.recordWriteDelay()
-	node.advanceIdentity(record)
+	node.identity.FinishRecord(record)
 	for index, write := range writes {
 		if write.replica.isRunning() {
 			write.replica.finishRecord(write, placement.Records[index])
@@ -158,7 +140,7 @@ func (local *replica) finishRecord(write recordWrite, location Location) {
 	local.log.replaceEntries(firstIndex, write.entries[firstIndex-write.record.FirstIndex:], location)
 	responses := local.write.inFlightResponses
 	local.write.isInFlight, local.write.inFlightResponses = false, nil
-	local.write.durableGeneration, local.durableMembership = local.node.identity.generation, write.membership
+	local.write.durableGeneration, local.durableMembership = local.node.identity.GetGeneration(), write.membership
 	for _, response := range responses {
 		local.routeMessage(response)
 	}

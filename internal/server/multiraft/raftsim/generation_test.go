@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/server/multiraft/core"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/diskidentity"
 )
 
 // beginGeneration declares that the disks of the stopped nodes were restored. The checks then apply to that generation only.
@@ -22,7 +22,7 @@ func (site *checkedSite) rebuildMissedNodes(nodes ...uint32) {
 	site.loop.RunFor(5 * time.Second)
 	site.waitForProgress(10 * time.Second)
 	for _, node := range nodes {
-		site.swapDisk(node, NewDisk(), core.DiskAssessment{IsEmptied: true})
+		site.swapDisk(node, NewDisk(), diskidentity.DiskAssessment{IsEmptied: true})
 	}
 	site.startNodes(nodes...)
 }
@@ -47,7 +47,7 @@ func TestRandomReturnsOfNodesThatMissedARestore(t *testing.T) {
 			site.waitForProgress(10 * time.Second)
 			for range 20 {
 				node := nodes[random.IntN(len(nodes))]
-				site.swapDisk(node, site.GetMachine(node).Disk, core.DiskAssessment{IsCurrent: random.IntN(2) == 0})
+				site.swapDisk(node, site.GetMachine(node).Disk, diskidentity.DiskAssessment{IsCurrent: random.IntN(2) == 0})
 				if slices.Contains(missed, node) {
 					site.GetMachine(node).Disk = abandoned[node].Clone()
 				}

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/server/multiraft/core"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/diskidentity"
 )
 
 var (
-	currentDisk = core.DiskAssessment{IsCurrent: true}
-	suspectDisk = core.DiskAssessment{IsSuspect: true}
+	currentDisk = diskidentity.DiskAssessment{IsCurrent: true}
+	suspectDisk = diskidentity.DiskAssessment{IsSuspect: true}
 )
 
 func (site *checkedSite) crashNodes(nodes ...uint32) {
@@ -21,7 +21,7 @@ func (site *checkedSite) crashNodes(nodes ...uint32) {
 }
 
 // swapDisk stops node, and returns the disk that it had.
-func (site *checkedSite) swapDisk(node uint32, disk *Disk, assessment core.DiskAssessment) *Disk {
+func (site *checkedSite) swapDisk(node uint32, disk *Disk, assessment diskidentity.DiskAssessment) *Disk {
 	machine := site.GetMachine(node)
 	previous := machine.Disk
 	machine.Crash()
@@ -61,11 +61,11 @@ func TestIntactDisksServeAfterAStartWithoutThem(t *testing.T) {
 			runSeeds(t, func(t *testing.T, seed uint64) {
 				site := startCheckedSite(t, seed, nodeCount, nodeCount)
 				site.loop.RunFor(2 * time.Second)
-				disks := []*Disk{site.swapDisk(2, NewDisk(), core.DiskAssessment{}), site.swapDisk(3, NewDisk(), core.DiskAssessment{})}
+				disks := []*Disk{site.swapDisk(2, NewDisk(), diskidentity.DiskAssessment{}), site.swapDisk(3, NewDisk(), diskidentity.DiskAssessment{})}
 				site.startNodes(2, 3)
 				site.loop.RunFor(8 * time.Second)
-				site.swapDisk(2, disks[0], core.DiskAssessment{})
-				site.swapDisk(3, disks[1], core.DiskAssessment{})
+				site.swapDisk(2, disks[0], diskidentity.DiskAssessment{})
+				site.swapDisk(3, disks[1], diskidentity.DiskAssessment{})
 				site.startNodes(2, 3)
 				site.waitForConvergence()
 				site.requireFounderIncarnation(site.config.Nodes...)
@@ -97,7 +97,7 @@ func TestNodeThatMissedARestoreIsRebuilt(t *testing.T) {
 				site.beginGeneration(1, 2)
 				site.startNodes(1, 2)
 				site.loop.RunFor(15 * time.Second) // The generations pass those that node 3 remembers.
-				site.GetMachine(1).Assessment, site.GetMachine(2).Assessment = core.DiskAssessment{}, core.DiskAssessment{}
+				site.GetMachine(1).Assessment, site.GetMachine(2).Assessment = diskidentity.DiskAssessment{}, diskidentity.DiskAssessment{}
 				restartOthers(site)
 				site.startNodes(1, 2)
 				site.rebuildMissedNodes(3)
@@ -155,7 +155,7 @@ func TestNodeWithLaterReplicasThatMissedARestoreIsRebuilt(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 3, 3)
 		site.restoreSite(func() {
-			site.swapDisk(3, NewDisk(), core.DiskAssessment{})
+			site.swapDisk(3, NewDisk(), diskidentity.DiskAssessment{})
 			site.startNodes(3)
 			site.loop.RunFor(3 * time.Second)
 			site.waitForConvergence()
@@ -174,7 +174,7 @@ func TestAbandonedDiskDoesNotStopARestoredSite(t *testing.T) {
 		abandoned := site.restoreSite(func() {}, 1, 2, 3)
 		site.startNodes(1, 2, 3)
 		site.loop.RunFor(5 * time.Second)
-		site.swapDisk(3, abandoned[3], core.DiskAssessment{IsSuspect: true, IsBehind: true})
+		site.swapDisk(3, abandoned[3], diskidentity.DiskAssessment{IsSuspect: true, IsBehind: true})
 		site.startNodes(3)
 		site.loop.RunFor(time.Second)
 		site.waitForConvergence()
@@ -186,14 +186,14 @@ func TestAbandonedDiskWithALaterIncarnationDoesNotStopARestoredSite(t *testing.T
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 3, 3)
 		abandoned := site.restoreSite(func() {
-			site.swapDisk(3, NewDisk(), core.DiskAssessment{})
+			site.swapDisk(3, NewDisk(), diskidentity.DiskAssessment{})
 			site.startNodes(3)
 			site.loop.RunFor(3 * time.Second)
 			site.waitForConvergence()
 		}, 1, 2, 3)
 		site.startNodes(1, 2, 3)
 		site.loop.RunFor(5 * time.Second)
-		site.swapDisk(3, abandoned[3], core.DiskAssessment{IsSuspect: true, IsBehind: true})
+		site.swapDisk(3, abandoned[3], diskidentity.DiskAssessment{IsSuspect: true, IsBehind: true})
 		site.startNodes(3)
 		site.loop.RunFor(time.Second)
 		site.waitForConvergence()
@@ -213,7 +213,7 @@ func TestRebuiltPeerDoesNotConfirmANodeThatMissedARestore(t *testing.T) {
 		site.restoreSite(func() {}, 1, 2, 3)
 		site.startNodes(1, 2, 3)
 		site.loop.RunFor(5 * time.Second)
-		site.swapDisk(1, NewDisk(), core.DiskAssessment{})
+		site.swapDisk(1, NewDisk(), diskidentity.DiskAssessment{})
 		site.startNodes(1)
 		site.loop.RunFor(5 * time.Second)
 		for _, machine := range site.Machines {
@@ -233,11 +233,11 @@ func TestPeerWithANewDiskConfirmsNoNodeThatHasAConflict(t *testing.T) {
 		site := startCheckedSite(t, seed, 4, 1)
 		site.restoreSite(func() {}, 1, 2, 3)
 		for _, machine := range site.Machines {
-			machine.Assessment = core.DiskAssessment{}
+			machine.Assessment = diskidentity.DiskAssessment{}
 		}
 		site.startNodes(1, 2, 3)
 		site.loop.RunFor(5 * time.Second)
-		site.swapDisk(1, NewDisk(), core.DiskAssessment{})
+		site.swapDisk(1, NewDisk(), diskidentity.DiskAssessment{})
 		site.startNodes(1)
 		site.waitUntil("the renewal of node 1", 30*time.Second, func() bool { return site.getStatus(1).IsVerified })
 		for _, machine := range site.Machines {
@@ -287,7 +287,7 @@ func TestRevertedMachineWritesNothingToALaggingVoterBeforeTheAdmission(t *testin
 		oldDisk := site.GetMachine(1).Disk.Clone()
 		site.loop.RunFor(2 * time.Second)
 		site.crashNodes(2)
-		site.swapDisk(1, oldDisk, core.DiskAssessment{})
+		site.swapDisk(1, oldDisk, diskidentity.DiskAssessment{})
 		for _, machine := range site.Machines {
 			machine.IsSuspended, machine.NeedsAdmission = true, true
 		}
@@ -379,7 +379,7 @@ func TestRollbackThatNoPeerRemembersLosesNoCommand(t *testing.T) {
 		oldDisk, commandCount := site.GetMachine(2).Disk.Clone(), len(site.groups[0].hashes)
 		site.waitUntil("nodes 1 and 2 commit a command", time.Second, func() bool { return len(site.groups[0].hashes) > commandCount })
 		site.crashNodes(1, 3)
-		site.swapDisk(2, oldDisk, core.DiskAssessment{IsSuspect: true, IsBehind: true})
+		site.swapDisk(2, oldDisk, diskidentity.DiskAssessment{IsSuspect: true, IsBehind: true})
 		site.HealLinks()
 		site.startNodes(1, 2, 3)
 		site.loop.RunFor(300 * time.Millisecond)
@@ -417,14 +417,14 @@ func TestRandomStartsOnWrongDisks(t *testing.T) {
 				for node := range parkedDisks {
 					if process := site.GetMachine(node).Process; process != nil && process.Raft.GetIdentityStatus().VerifiedRunID != 0 {
 						delete(parkedDisks, node)
-						site.GetMachine(node).Assessment = core.DiskAssessment{}
+						site.GetMachine(node).Assessment = diskidentity.DiskAssessment{}
 					}
 				}
 			}
 			restoreDisk := func(node uint32) {
 				if disk := parkedDisks[node]; disk != nil {
 					delete(parkedDisks, node)
-					site.swapDisk(node, disk, core.DiskAssessment{})
+					site.swapDisk(node, disk, diskidentity.DiskAssessment{})
 				}
 			}
 			for range 60 {
@@ -434,7 +434,7 @@ func TestRandomStartsOnWrongDisks(t *testing.T) {
 					if node == oldNode {
 						parkedDisks[node] = site.swapDisk(node, backup[node].Clone(), suspectDisk)
 					} else {
-						parkedDisks[node] = site.swapDisk(node, NewDisk(), core.DiskAssessment{IsEmptied: true})
+						parkedDisks[node] = site.swapDisk(node, NewDisk(), diskidentity.DiskAssessment{IsEmptied: true})
 					}
 					site.startNodes(node)
 				case 1:

@@ -7,6 +7,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/health"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft/core"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/diskidentity"
 )
 
 // maxClockDrift is the largest relative error of a machine's clock rate.
@@ -19,7 +20,7 @@ type Machine struct {
 	// Disk is the durable state. While the node is down, it may be replaced by NewDisk or a Clone.
 	Disk *Disk
 	// Assessment is what the next start knows about Disk.
-	Assessment core.DiskAssessment
+	Assessment diskidentity.DiskAssessment
 	// IsSuspended keeps the node's site from being admitted.
 	IsSuspended bool
 	// NeedsAdmission applies core.Config.NeedsAdmission to all groups.
@@ -65,7 +66,7 @@ func (machine *Machine) Start() error {
 	config := core.Config{
 		Node: machine.Node, Peers: site.config.Nodes, InitialGroups: site.config.InitialGroups, Logger: site.config.Logger.With("node", machine.Node),
 		NewApplication: func(group *core.Group) core.Application { return site.config.NewApplication(process, group) },
-		AssessDisk:     func(core.DiskHistory) core.DiskAssessment { return machine.Assessment },
+		AssessDisk:     func(diskidentity.DiskHistory) diskidentity.DiskAssessment { return machine.Assessment },
 		IsSiteAdmitted: func() bool { return !machine.IsSuspended },
 		NeedsAdmission: func(uint32) bool { return machine.NeedsAdmission },
 		MayRebalance:   site.config.MayRebalance,

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/multiraft/core"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/diskidentity"
 )
 
 // serveInRuns starts nodes, and lets them serve in a site history with runIDs. Their disks are not suspect afterwards.
@@ -24,13 +24,13 @@ func (site *checkedSite) recordRuns(runIDs []uint64, nodes ...uint32) {
 	for _, node := range nodes {
 		machine := site.GetMachine(node)
 		machine.Process.Raft.RecordSiteHistory(site.getStatus(node).Incarnation, history)
-		machine.Assessment = core.DiskAssessment{}
+		machine.Assessment = diskidentity.DiskAssessment{}
 	}
 	site.loop.RunFor(3 * time.Second)
 }
 
 func TestNodeThatMissedARestoreFormsNoMajorityWithAPeerThatWasDown(t *testing.T) {
-	for name, assessment := range map[string]core.DiskAssessment{"restored": suspectDisk, "on its own disk": {}} {
+	for name, assessment := range map[string]diskidentity.DiskAssessment{"restored": suspectDisk, "on its own disk": {}} {
 		t.Run(name, func(t *testing.T) {
 			runSeeds(t, func(t *testing.T, seed uint64) {
 				site := startCheckedSite(t, seed, 3, 1)
@@ -49,7 +49,7 @@ func TestNodeThatMissedARestoreFormsNoMajorityWithAPeerThatWasDown(t *testing.T)
 				if site.loop.RunFor(8 * time.Second); site.getStatus(3).IsVerified {
 					t.Fatal("the abandoned disk of node 3 is confirmed")
 				}
-				site.swapDisk(3, NewDisk(), core.DiskAssessment{IsEmptied: true})
+				site.swapDisk(3, NewDisk(), diskidentity.DiskAssessment{IsEmptied: true})
 				site.startNodes(2, 3)
 				site.waitForConvergence()
 				site.requireFounderIncarnation(1, 2)
@@ -121,7 +121,7 @@ func TestIdleNodeBringsNoAbandonedLogIntoARestoredSite(t *testing.T) {
 		backup, _ := site.backUpSite()
 		site.serveInRuns([]uint64{1, 2}, 1, 2)
 		site.crashNodes(2)
-		site.swapDisk(1, backup[1], core.DiskAssessment{})
+		site.swapDisk(1, backup[1], diskidentity.DiskAssessment{})
 		site.startNodes(2, 3)
 		site.waitForProgress(10 * time.Second)
 		site.crashNodes(2, 3)
@@ -152,7 +152,7 @@ func TestRestoredNodeRefusesADiskWhoseRunsAllFollowItsOwn(t *testing.T) {
 		if site.loop.RunFor(8 * time.Second); site.getStatus(3).IsVerified {
 			t.Fatal("the abandoned disk of node 3 is confirmed")
 		}
-		site.swapDisk(3, NewDisk(), core.DiskAssessment{IsEmptied: true})
+		site.swapDisk(3, NewDisk(), diskidentity.DiskAssessment{IsEmptied: true})
 		site.startNodes(2, 3)
 		site.waitForConvergence()
 		site.requireFounderIncarnation(1, 2)
@@ -165,7 +165,7 @@ func TestRebuiltNodeRefusesItsAbandonedHistoryBeforeItServes(t *testing.T) {
 		site.serveInRuns([]uint64{1}, 1, 2, 3)
 		site.restoreSite(func() { site.serveInRuns([]uint64{1, 2}, 1, 2, 3) }, 1, 2)
 		site.serveInRuns([]uint64{1, 3}, 1, 2)
-		site.swapDisk(3, NewDisk(), core.DiskAssessment{IsEmptied: true})
+		site.swapDisk(3, NewDisk(), diskidentity.DiskAssessment{IsEmptied: true})
 		site.startNodes(3)
 		previousIncarnation := site.getStatus(3).Incarnation
 		site.waitUntil("the renewal of node 3", 30*time.Second, func() bool { return site.getStatus(3).Incarnation != previousIncarnation })
@@ -231,7 +231,7 @@ func TestCopyObeysNoRemovalBeforeItHasServed(t *testing.T) {
 		site := startCheckedSite(t, seed, 3, 1)
 		site.serveInRuns([]uint64{1}, 1, 2, 3)
 		abandoned := &pb.SiteHistory{Tick: 2, Runs: []*pb.SiteRun{{Id: 1, FirstTick: 1}, {Id: 2, FirstTick: 2}}}
-		for assessment, expected := range map[core.DiskAssessment]bool{suspectDisk: false, currentDisk: true} {
+		for assessment, expected := range map[diskidentity.DiskAssessment]bool{suspectDisk: false, currentDisk: true} {
 			site.swapDisk(1, site.GetMachine(1).Disk, assessment)
 			site.startNodes(1)
 			if actual := site.GetMachine(1).Process.Raft.ObeysRemoval(abandoned); actual != expected {
@@ -246,7 +246,7 @@ func TestDiskIsRebuiltByALeaderThatNeverMetItsReplacement(t *testing.T) {
 		site := startCheckedSite(t, seed, 3, 1)
 		site.waitForConvergence()
 		site.cutNodes([]uint32{2}, 3)
-		original := site.swapDisk(3, NewDisk(), core.DiskAssessment{})
+		original := site.swapDisk(3, NewDisk(), diskidentity.DiskAssessment{})
 		site.GetMachine(3).IsSuspended = true // The replacement never serves, so the witness file keeps the original.
 		site.startNodes(3)
 		site.waitUntil("the renewal of node 3", 30*time.Second, func() bool { return site.getStatus(3).IsVerified })
@@ -272,7 +272,7 @@ func TestDiskIsRebuiltAfterItsReplacementHasMetOnlyOnePeer(t *testing.T) {
 			runSeeds(t, func(t *testing.T, seed uint64) {
 				site := startCheckedSite(t, seed, 3, 2) // Node 2 leads group 1, which keeps the original.
 				site.waitForConvergence()
-				original := site.swapDisk(3, NewDisk(), core.DiskAssessment{})
+				original := site.swapDisk(3, NewDisk(), diskidentity.DiskAssessment{})
 				site.GetMachine(3).IsSuspended = true // The replacement never serves, so the witness file keeps the original.
 				site.startNodes(3)
 				site.loop.AfterEvent = func() {

@@ -1,8 +1,6 @@
-package core
+package diskidentity
 
 import (
-	"slices"
-
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -48,63 +46,60 @@ func (remote *peer) hasConfirmedFromDisk() bool { return remote.hasConfirmed() &
 
 // hasConflictingRecord excludes a peer that has no record of this node, which may have founded the site again.
 func (remote *peer) hasConflictingRecord() bool {
-	return remote.hasConflict && remote.verdict.Incarnation != emptyIncarnation
+	return remote.hasConflict && remote.verdict.Incarnation != EmptyIncarnation
 }
 
-func (node *Node) hasRecentVerdict(remote *peer) bool {
-	return remote.verdict != nil && node.now.Sub(clock.Instant(remote.verdict.RequestTime)) <= verdictLifetime
+func (machine *Machine) hasRecentVerdict(remote *peer) bool {
+	return remote.verdict != nil && machine.host.GetTime().Sub(clock.Instant(remote.verdict.RequestTime)) <= verdictLifetime
 }
 
 // isLeading reports whether remote serves now, without this node, which may therefore give up its disk and its site map
 // for those of remote. The peer's own belief is no proof: it may have been paused.
-func (node *Node) isLeading(remote *peer) bool {
-	return node.hasRecentVerdict(remote) && remote.verdict.IsServing && len(remote.verdict.LedGroups) > 0
+func (machine *Machine) isLeading(remote *peer) bool {
+	return machine.hasRecentVerdict(remote) && remote.verdict.IsServing && len(remote.verdict.LedGroups) > 0
 }
 
 // AgreesWith reports whether this node and the run runID of node number belong to one history.
-func (node *Node) AgreesWith(number uint32, runID uint64) (isAgreed bool) {
-	node.runStep(func() {
-		remote := node.getPeer(number)
-		isAgreed = node.isVerified() && remote.isAgreed() && remote.agreedRunID == runID
-	})
-	return isAgreed
+func (machine *Machine) AgreesWith(number uint32, runID uint64) bool {
+	remote := machine.getPeer(number)
+	return machine.IsVerified() && remote.isAgreed() && remote.agreedRunID == runID
 }
 
-// checkIdentities exchanges verdicts, and reports whether the envelope's contents may be used.
-func (node *Node) checkIdentities(remote *peer, envelope *pb.RaftEnvelope) bool {
-	own := &node.identity
-	if own.getNextRunID() != own.runID {
+// ReceiveEnvelope exchanges verdicts, and reports whether the envelope's contents may be used.
+func (machine *Machine) ReceiveEnvelope(sender uint32, envelope *pb.RaftEnvelope) bool {
+	remote := machine.getPeer(sender)
+	if machine.getNextRunID() != machine.runID {
 		return false // It has forgotten its peers, and must not agree with any before its own disk is superseded.
 	}
 	isOutdated := false
 	if envelope.NeedsVerdict || envelope.Verdict != nil {
 		remote.siteHistory = envelope.SiteHistory
 		// A copy that has not met the peer since has no record that could show a fork.
-		isUnverifiable := remote.isUnmetSinceCopy && !own.disk.IsSuspect && areDisjoint(own.siteHistory, envelope.SiteHistory)
+		isUnverifiable := remote.isUnmetSinceCopy && !machine.disk.IsSuspect && areDisjoint(machine.siteHistory, envelope.SiteHistory)
 		isOutdated = remote.isOutdated(envelope) || isUnverifiable
-		if !isOutdated && !haveDiverged(own.siteHistory, envelope.SiteHistory) {
+		if !isOutdated && !haveDiverged(machine.siteHistory, envelope.SiteHistory) {
 			remote.acceptedRunID = envelope.RunId
 		}
 	}
 	isAccepted := envelope.RunId == remote.acceptedRunID
-	isAgreed := isAccepted && envelope.AcceptedRunId == own.runID
+	isAgreed := isAccepted && envelope.AcceptedRunId == machine.runID
 	if isAgreed {
-		node.recordPeer(remote, envelope)
+		machine.recordPeer(remote, envelope)
 	}
 	if envelope.NeedsVerdict {
-		node.sendVerdict(remote, envelope, !isAccepted && isOutdated)
+		machine.sendVerdict(remote, envelope, !isAccepted && isOutdated)
 	}
 	if envelope.Verdict != nil {
-		node.receiveVerdict(remote, envelope, isAccepted)
+		machine.receiveVerdict(remote, envelope, isAccepted)
 	} else if !isAgreed {
-		node.requestVerdict(remote)
+		machine.requestVerdict(remote)
 	}
 	// An admitted peer announces what it commits, and the disk that this one was copied from would lack that.
-	return isAgreed && node.isVerified() && (!envelope.IsAdmitted || !node.isUnadmittedCopy())
+	return isAgreed && machine.IsVerified() && (!envelope.IsAdmitted || !machine.isUnadmittedCopy())
 }
 
-func (node *Node) isUnadmittedCopy() bool {
-	return node.identity.disk.IsSuspect && !node.identity.isAccepted && !node.config.IsSiteAdmitted()
+func (machine *Machine) isUnadmittedCopy() bool {
+	return machine.disk.IsSuspect && !machine.isAccepted && !machine.config.IsSiteAdmitted()
 }
 
 // isOutdated reports whether the disk history in envelope lacks this node's record of remote.
@@ -113,19 +108,19 @@ func (remote *peer) isOutdated(envelope *pb.RaftEnvelope) bool {
 	return envelope.RunId != remote.record.RunID && !history.ContainsPosition(remote.record)
 }
 
-func (node *Node) recordPeer(remote *peer, envelope *pb.RaftEnvelope) {
+func (machine *Machine) recordPeer(remote *peer, envelope *pb.RaftEnvelope) {
 	if remote.agreedRunID != envelope.RunId {
-		node.config.OnIdentityChange()
+		machine.config.OnChange()
 	}
-	remote.agreedRunID, remote.agreedTime = envelope.RunId, node.now
+	remote.agreedRunID, remote.agreedTime = envelope.RunId, machine.host.GetTime()
 	if remote.hasConflict {
 		remote.verdict, remote.hasConflict = nil, false
 	}
-	if !node.obeysObjection(remote) || envelope.Incarnation > remote.objectingIncarnation {
+	if !machine.obeysObjection(remote) || envelope.Incarnation > remote.objectingIncarnation {
 		remote.objectingIncarnation = 0
 	}
 	if envelope.Incarnation > remote.record.Incarnation {
-		node.recordIncarnation(remote, envelope.Incarnation)
+		machine.recordIncarnation(remote, envelope.Incarnation)
 	}
 	// A run is part of its disk's history only once it has written.
 	if envelope.Incarnation == remote.record.Incarnation && envelope.Generation > max(remote.record.Generation, envelope.StartGeneration) {
@@ -137,116 +132,90 @@ func (node *Node) recordPeer(remote *peer, envelope *pb.RaftEnvelope) {
 	}
 }
 
-func (node *Node) recordIncarnation(remote *peer, incarnation uint64) {
+func (machine *Machine) recordIncarnation(remote *peer, incarnation uint64) {
 	remote.record = DiskPosition{Incarnation: incarnation}
 	remote.servedRecord, remote.hasNewDisk = remote.record, true
-	remote.isRecordChanged, node.writer.needsBatch = true, true
+	remote.isRecordChanged = true
+	machine.host.RequestBatch()
 }
 
 // recordReplacements ends the agreement with each disk that a committed member of a running replica has replaced. Only another
 // node may have met the replacement, and may lead all groups that have it. The groups that this node leads would then keep the old disk.
-func (node *Node) recordReplacements() {
-	for local := range node.iterateReplicas {
-		for _, member := range local.group.state.Membership.GetMembers() {
-			if getNode(member.ReplicaId) == node.config.Node {
-				continue
-			}
-			remote := node.getPeer(getNode(member.ReplicaId))
-			if remote.record.Incarnation != emptyIncarnation && remote.record.Incarnation < member.Incarnation {
-				node.recordIncarnation(remote, member.Incarnation)
-				remote.acceptedRunID = 0
-			}
+func (machine *Machine) recordReplacements() {
+	for number, incarnation := range machine.host.IterateMembers {
+		remote := machine.getPeer(number)
+		if remote.record.Incarnation != EmptyIncarnation && remote.record.Incarnation < incarnation {
+			machine.recordIncarnation(remote, incarnation)
+			remote.acceptedRunID = 0
 		}
 	}
 }
 
 // RequestVerdict starts an exchange of verdicts with node number, which need not be a listed peer.
-func (node *Node) RequestVerdict(number uint32) {
-	node.runStep(func() { node.requestVerdict(node.getPeer(number)) })
+func (machine *Machine) RequestVerdict(number uint32) {
+	machine.requestVerdict(machine.getPeer(number))
 }
 
-func (node *Node) requestVerdict(remote *peer) {
-	envelope := node.getEnvelope(remote, LaneControl)
-	envelope.NeedsVerdict, envelope.RequestTime = true, int64(node.now)
+func (machine *Machine) requestVerdict(remote *peer) {
+	envelope := machine.host.GetEnvelope(remote.node)
+	envelope.NeedsVerdict, envelope.RequestTime = true, int64(machine.host.GetTime())
 }
 
 // requestVerdicts asks the listed peers, and the others that have made contact, unless isSettled.
-func (node *Node) requestVerdicts(isSettled func(*peer) bool) {
-	for _, remote := range node.peers {
+func (machine *Machine) requestVerdicts(isSettled func(*peer) bool) {
+	for _, remote := range machine.peers {
 		if (remote.isListed || remote.verdict != nil) && !isSettled(remote) {
-			node.requestVerdict(remote)
+			machine.requestVerdict(remote)
 		}
 	}
 }
 
-func (node *Node) sendVerdict(remote *peer, request *pb.RaftEnvelope, isOutdated bool) {
+func (machine *Machine) sendVerdict(remote *peer, request *pb.RaftEnvelope, isOutdated bool) {
 	if remote.requestingRunID != request.RunId {
-		remote.requestingRunID, remote.firstRequestTime = request.RunId, node.now
+		remote.requestingRunID, remote.firstRequestTime = request.RunId, machine.host.GetTime()
 	}
 	verdict := &pb.RaftVerdict{
 		RunId: request.RunId, RequestTime: request.RequestTime, IsOutdated: isOutdated, Incarnation: remote.record.Incarnation,
-		IsServing: node.isServing(), IsDiskSuspect: node.identity.disk.IsSuspect || remote.isUnmetSinceCopy, IsDiskEmptied: node.identity.disk.IsEmptied,
+		IsServing: machine.isServing(), IsDiskSuspect: machine.disk.IsSuspect || remote.isUnmetSinceCopy, IsDiskEmptied: machine.disk.IsEmptied,
 	}
 	history := DiskHistory{request.Incarnation, request.Generation, request.Runs}
 	verdict.LacksServedState = isOutdated && remote.servedRecord.Generation != 0 && !history.ContainsPosition(remote.servedRecord)
-	for local := range node.iterateReplicas {
-		if slices.Contains(listVoterNodes(local.group.state.Membership), remote.node) {
-			verdict.VoterGroups = append(verdict.VoterGroups, local.group.number)
-		}
-		if local.leader != nil && local.leader.hasMajorityWithout(remote) {
-			verdict.LedGroups = append(verdict.LedGroups, local.group.number)
-		}
-	}
-	node.getEnvelope(remote, LaneControl).Verdict = verdict
+	verdict.VoterGroups, verdict.LedGroups = machine.host.DescribeGroups(remote.node, remote.firstRequestTime)
+	machine.host.GetEnvelope(remote.node).Verdict = verdict
 }
 
-func listVoterNodes(membership *pb.RaftMembership) (nodes []uint32) {
-	for _, replicaID := range listVoterIDs(membership) {
-		nodes = append(nodes, getNode(replicaID))
-	}
-	return nodes
-}
-
-// hasMajorityWithout counts only heartbeats since the current run of excluded first asked. Two voters that
-// stopped together would otherwise each be told that the other is there.
-func (current *leader) hasMajorityWithout(excluded *peer) bool {
-	return current.hasQuorumWith(current.replica.group.state.Membership, func(remote *follower) bool {
-		return getNode(remote.member.ReplicaId) != excluded.node && current.isActive(remote) && remote.confirmedTime > excluded.firstRequestTime
-	})
-}
-
-func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAccepted bool) {
-	node.updateHasServed() // It may have begun to serve since the last timer.
-	own, verdict := &node.identity, envelope.Verdict
+func (machine *Machine) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAccepted bool) {
+	machine.updateHasServed() // It may have begun to serve since the last timer.
+	verdict := envelope.Verdict
 	isOvertaken := (!isAccepted || verdict.IsOutdated) && clock.Instant(verdict.RequestTime) <= remote.agreedTime
-	if verdict.RunId != own.runID || own.phase == phaseRenewing || isOvertaken {
+	if verdict.RunId != machine.runID || machine.phase == phaseRenewing || isOvertaken {
 		return
 	}
 	if remote.isRemoved {
 		return // The site has given up its vote, and its disk may be of any age.
 	}
-	if own.incarnation == emptyIncarnation && envelope.SiteFingerprint != own.siteFingerprint {
-		if envelope.Incarnation == emptyIncarnation {
+	if machine.incarnation == EmptyIncarnation && envelope.SiteFingerprint != machine.siteFingerprint {
+		if envelope.Incarnation == EmptyIncarnation {
 			return // Neither node can know whose initial groups are right.
 		}
-		own.siteFingerprint, own.hasSeenDifferentSite = envelope.SiteFingerprint, true
+		machine.siteFingerprint, machine.hasSeenDifferentSite = envelope.SiteFingerprint, true
 	}
 	remote.verdict, remote.hasConflict = verdict, verdict.IsOutdated || !isAccepted
-	remote.hasEmptyDisk = envelope.Incarnation == emptyIncarnation
+	remote.hasEmptyDisk = envelope.Incarnation == EmptyIncarnation
 	// An outdated peer may have forgotten positions, but those that it remembers are real. If this disk has
 	// recorded its replacement, or has served with a disk that the peer has left since, they are superseded.
-	isSuperseded := envelope.Incarnation < remote.record.Incarnation || own.hasServed && remote.agreedRunID != 0
+	isSuperseded := envelope.Incarnation < remote.record.Incarnation || machine.hasServed && remote.agreedRunID != 0
 	if verdict.IsOutdated && !isSuperseded {
-		if remote.objectingIncarnation == 0 && own.incarnation != emptyIncarnation {
-			node.config.Logger.Warn("a peer has seen a state that this node's disk lacks", "peer", remote.node, "generation", own.generation)
+		if remote.objectingIncarnation == 0 && machine.incarnation != EmptyIncarnation {
+			machine.config.Logger.Warn("a peer has seen a state that this node's disk lacks", "peer", remote.node, "generation", machine.generation)
 		}
 		remote.lacksServedState = verdict.LacksServedState || remote.lacksServedState && remote.objectingIncarnation != 0
-		remote.objectingIncarnation = max(envelope.Incarnation, founderIncarnation)
+		remote.objectingIncarnation = max(envelope.Incarnation, FounderIncarnation)
 	} else if envelope.Incarnation > remote.objectingIncarnation {
 		remote.objectingIncarnation = 0
 	}
-	if node.isLeading(remote) && node.needsRenewal() {
-		node.config.OnIdentityChange()
+	if machine.isLeading(remote) && machine.needsRenewal() {
+		machine.config.OnChange()
 	}
-	node.checkVerdicts()
+	machine.checkVerdicts()
 }

@@ -1,4 +1,4 @@
-package core
+package diskidentity
 
 import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -10,24 +10,25 @@ import (
 // that of a peer whose Raft messages it has used. Only a renewal replaces it by one that has diverged.
 
 // RecordSiteHistory stores the runs of history, in which incarnation of this node serves. history may be nil, and must not be modified.
-func (node *Node) RecordSiteHistory(incarnation uint64, history *pb.SiteHistory) {
-	node.runStep(func() {
-		own := &node.identity
-		if incarnation != own.incarnation || !node.isVerified() || len(history.GetRuns()) == 0 {
-			return
-		}
-		node.extendSiteHistory(history)
-	})
+func (machine *Machine) RecordSiteHistory(incarnation uint64, history *pb.SiteHistory) {
+	if incarnation == machine.incarnation && machine.IsVerified() && len(history.GetRuns()) > 0 {
+		machine.extendSiteHistory(history)
+	}
+}
+
+// AdoptSiteHistory must precede each use of a Raft message of node number.
+func (machine *Machine) AdoptSiteHistory(number uint32) {
+	machine.extendSiteHistory(machine.getPeer(number).siteHistory)
 }
 
 // extendSiteHistory stores history with the next batch if it continues that of this disk, and ends the agreement with each peer that has diverged from it.
-func (node *Node) extendSiteHistory(history *pb.SiteHistory) {
-	own := &node.identity
-	if getLastRunTick(history) <= getLastRunTick(own.siteHistory) || haveDiverged(own.siteHistory, history) {
+func (machine *Machine) extendSiteHistory(history *pb.SiteHistory) {
+	if getLastRunTick(history) <= getLastRunTick(machine.siteHistory) || haveDiverged(machine.siteHistory, history) {
 		return
 	}
-	own.siteHistory, own.areRunsChanged, node.writer.needsBatch = history, true, true
-	for _, remote := range node.peers {
+	machine.siteHistory, machine.areRunsChanged = history, true
+	machine.host.RequestBatch()
+	for _, remote := range machine.peers {
 		if haveDiverged(history, remote.siteHistory) {
 			remote.acceptedRunID = 0
 		}
@@ -61,18 +62,12 @@ func getLastRunStart(history *pb.SiteHistory) *pb.SitePosition {
 
 // ObeysRemoval reports whether this node is to exit because a node that serves in history has removed it. Either may run
 // on a wrong disk, so no copy obeys before it has served, and a disk of another history only if no peer confirms it.
-func (node *Node) ObeysRemoval(history *pb.SiteHistory) (isObeyed bool) {
-	isShared := node.SharesSiteHistory(history)
-	node.runStep(func() {
-		own := &node.identity
-		isUnconfirmed := !node.isVerified() && node.now >= own.verificationTime
-		isObeyed = !own.disk.IsSuspect && (isShared || isUnconfirmed)
-	})
-	return isObeyed
+func (machine *Machine) ObeysRemoval(history *pb.SiteHistory) bool {
+	isUnconfirmed := !machine.IsVerified() && machine.host.GetTime() >= machine.verificationTime
+	return !machine.disk.IsSuspect && (machine.SharesSiteHistory(history) || isUnconfirmed)
 }
 
 // SharesSiteHistory reports whether history has a run, and has not diverged from the one that this disk has served in.
-func (node *Node) SharesSiteHistory(history *pb.SiteHistory) (isShared bool) {
-	node.runStep(func() { isShared = len(history.GetRuns()) > 0 && !haveDiverged(node.identity.siteHistory, history) })
-	return isShared
+func (machine *Machine) SharesSiteHistory(history *pb.SiteHistory) bool {
+	return len(history.GetRuns()) > 0 && !haveDiverged(machine.siteHistory, history)
 }

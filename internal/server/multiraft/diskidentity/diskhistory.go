@@ -1,4 +1,4 @@
-package core
+package diskidentity
 
 import (
 	"slices"
@@ -21,7 +21,7 @@ type DiskHistory struct {
 type DiskPosition struct{ Incarnation, RunID, Generation uint64 }
 
 // IsEmpty reports whether no node has joined a site with the disk.
-func (history DiskHistory) IsEmpty() bool { return history.Incarnation == emptyIncarnation }
+func (history DiskHistory) IsEmpty() bool { return history.Incarnation == EmptyIncarnation }
 
 // ContainsPosition reports whether the disk has passed through position, or has replaced the disk that did.
 // It assumes so for a position before its first run.
@@ -52,6 +52,6 @@ type DiskAssessment struct {
 	IsSuspect bool
 	// IsBehind means that the disk lacks something that the node has served.
 	IsBehind bool
-	// IsEmptied means that the disk is empty, and may replace one that has served. It founds no site before AcceptDisk.
+	// IsEmptied means that the disk is empty, and may replace one that has served. It founds no site before Machine.AcceptDisk.
 	IsEmptied bool
 }
