@@ -72,6 +72,21 @@ func TestLookupWaitsForHealThroughSignals(t *testing.T) {
 	}
 }
 
+func TestSignalThatDumpsCoreEndsWait(t *testing.T) {
+	mount := startMount(t, waitVariable+"=1")
+	const statement = "import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0)); signal.signal(signal.SIGQUIT, signal.SIG_DFL); " +
+		"signal.signal(signal.SIGABRT, lambda *_: None); signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGSYS]); os.stat(%q)"
+	caller := mount.startCaller(t, fmt.Sprintf(statement, refusedName))
+	for _, signal := range []syscall.Signal{syscall.SIGABRT, syscall.SIGSYS, syscall.SIGQUIT} {
+		caller.expectBlocked(t)
+		checkError(t, caller.process.Signal(signal))
+	}
+	exit, _ := errors.AsType[*exec.ExitError](caller.getResult(t))
+	if exit == nil || exit.Sys().(syscall.WaitStatus).Signal() != syscall.SIGQUIT {
+		t.Errorf("the caller has ended with %v, expected SIGQUIT", exit)
+	}
+}
+
 func TestWaitingLookupBlocksNoChangeOfItsDirectory(t *testing.T) {
 	mount := startMount(t, waitVariable+"=1", longLeaseVariable+"=1")
 	for _, statement := range []string{"os.stat(%q)", "os.open(%q, os.O_PATH)", "os.open(%q, os.O_CREAT)", "os.unlink(%q)"} {

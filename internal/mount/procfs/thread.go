@@ -105,16 +105,33 @@ func (status Status) getField(name string) string {
 // IsRunnable reports whether the thread has or waits for a processor.
 func (status Status) IsRunnable() bool { return strings.HasPrefix(status.getField("State"), "R") }
 
-// IsEnding reports whether thread is known to have ended, or to have a fatal signal, which the kernel turns into SIGKILL.
+// coreSignals has the signals whose default action dumps core. complete_signal turns each other fatal signal into SIGKILL
+// when it is sent, but leaves these pending until a thread returns from its system call.
+const coreSignals = 1<<(syscall.SIGQUIT-1) | 1<<(syscall.SIGILL-1) | 1<<(syscall.SIGTRAP-1) | 1<<(syscall.SIGABRT-1) | 1<<(syscall.SIGBUS-1) |
+	1<<(syscall.SIGFPE-1) | 1<<(syscall.SIGSEGV-1) | 1<<(syscall.SIGXCPU-1) | 1<<(syscall.SIGXFSZ-1) | 1<<(syscall.SIGSYS-1)
+
+// IsEnding reports whether thread is known to have ended, or to have a fatal signal.
 func (thread Thread) IsEnding() bool {
 	status := thread.ReadStatus()
 	if status == "" {
 		return thread != 0 && thread.HasExited()
 	}
+	return status.hasFatalSignal() || strings.HasPrefix(status.getField("State"), "Z")
+}
+
+func (status Status) hasFatalSignal() bool {
+	fatalSignals := uint64(1 << (syscall.SIGKILL - 1))
+	if status.getField("TracerPid") == "0" { // A debugger can discard any other signal.
+		fatalSignals |= coreSignals &^ (status.parseSignals("SigBlk") | status.parseSignals("SigIgn") | status.parseSignals("SigCgt"))
+	}
 	// A thread that is exiting has taken its own SIGKILL, but not that of its process.
-	threadSignals, _ := strconv.ParseUint(status.getField("SigPnd"), 16, 64) // A missing field has no signal.
-	processSignals, _ := strconv.ParseUint(status.getField("ShdPnd"), 16, 64)
-	return (threadSignals|processSignals)&(1<<(syscall.SIGKILL-1)) != 0 || strings.HasPrefix(status.getField("State"), "Z")
+	return (status.parseSignals("SigPnd")|status.parseSignals("ShdPnd"))&fatalSignals != 0
+}
+
+// parseSignals returns the bit set in the field name.
+func (status Status) parseSignals(name string) uint64 {
+	signals, _ := strconv.ParseUint(status.getField(name), 16, 64) // A missing field has no signal.
+	return signals
 }
 
 // ParseNumbers returns the numbers in the field name.
