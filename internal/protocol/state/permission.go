@@ -23,45 +23,52 @@ func (edit *change) checkPermission(inode *pb.Inode, operation *pb.Operation) er
 }
 
 // CheckPermission returns EACCES or EPERM if caller may not apply operation to inode.
-func CheckPermission(caller *pb.Credentials, inode *pb.Inode, operation *pb.Operation) (err error) {
-	if isFence(operation) && (caller.GetIsChecked() || caller.GetIsSquashed()) {
+// A checked caller gets the rules of Linux, and a squashed one those of squash.go. One that is both gets both, in that order.
+func CheckPermission(caller *pb.Credentials, inode *pb.Inode, operation *pb.Operation) error {
+	if !caller.GetIsChecked() && !caller.GetIsSquashed() {
+		return nil
+	}
+	if isFence(operation) {
 		return checkAccess(caller, inode, permission.Read)
 	}
-	if caller.GetIsChecked() {
-		err = checkOperation(caller, inode, operation)
+	var linuxErr, squashErr error
+	switch kind := operation.Kind.(type) {
+	case *pb.Operation_SetEntry:
+		return checkEntryChange(caller, inode, kind.SetEntry)
+	case *pb.Operation_ChangeLink:
+		return checkLinkChange(caller, inode, kind.ChangeLink)
+	case *pb.Operation_SetHold:
+		return checkOwnerOrWriter(caller, inode)
+	case *pb.Operation_SetCopies:
+		return checkUnseal(caller, inode)
+	case *pb.Operation_CreateInode:
+		squashErr = checkSquashedCreation(caller, inode)
+	case *pb.Operation_SetAttributes:
+		linuxErr, squashErr = checkAttributeChange(caller, inode, kind.SetAttributes), checkSquashedAttributes(caller, inode, kind.SetAttributes)
+	case *pb.Operation_SetXattr:
+		linuxErr, squashErr = checkXattrChange(caller, inode, kind.SetXattr), checkSquashedXattr(caller, inode, kind.SetXattr)
+	case *pb.Operation_AcquireWrite:
+		if kind.AcquireWrite.Truncate { // That is an open. Other writes come through a descriptor, which outlives a chmod.
+			linuxErr = checkAccess(caller, inode, permission.Write)
+		}
+		squashErr = checkOwnerOrWriter(caller, inode)
+	case *pb.Operation_WriteThrough:
+		squashErr = checkOwnerOrWriter(caller, inode)
+	default: // A commit needs the write lease. Locks are advisory.
 	}
-	if err == nil && caller.GetIsSquashed() {
-		err = checkSquashedOperation(caller, inode, operation)
+	switch {
+	case caller.IsChecked && linuxErr != nil:
+		return linuxErr
+	case caller.IsSquashed:
+		return squashErr
 	}
-	return err
+	return nil
 }
 
 // isFence reports whether the only purpose of operation is to fail the delayed mutations that require the present version.
 func isFence(operation *pb.Operation) bool {
 	change := operation.GetSetAttributes()
 	return change.GetIsFence() && proto.Equal(change, &pb.SetAttributes{IsFence: true})
-}
-
-func checkOperation(caller *pb.Credentials, inode *pb.Inode, operation *pb.Operation) error {
-	switch kind := operation.Kind.(type) {
-	case *pb.Operation_SetEntry:
-		return checkEntryChange(caller, inode, kind.SetEntry)
-	case *pb.Operation_ChangeLink:
-		return checkLinkChange(caller, inode, kind.ChangeLink)
-	case *pb.Operation_SetAttributes:
-		return checkAttributeChange(caller, inode, kind.SetAttributes)
-	case *pb.Operation_SetXattr:
-		return checkXattrChange(caller, inode, kind.SetXattr)
-	case *pb.Operation_AcquireWrite:
-		if kind.AcquireWrite.Truncate { // That is an open. Other writes come through a descriptor, which outlives a chmod.
-			return checkAccess(caller, inode, permission.Write)
-		}
-	case *pb.Operation_SetHold:
-		return checkOwnerOrWriter(caller, inode)
-	case *pb.Operation_SetCopies:
-		return checkUnseal(caller, inode)
-	}
-	return nil
 }
 
 func checkAccess(caller *pb.Credentials, inode *pb.Inode, access permission.Access) error {

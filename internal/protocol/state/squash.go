@@ -10,27 +10,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// checkSquashedOperation has the rules of a mount with root squash, which is not trusted about its descriptors or
-// about what its kernel has permitted. Log entries of format versions 1 and 2 depend on their exact results.
-func checkSquashedOperation(caller *pb.Credentials, inode *pb.Inode, operation *pb.Operation) error {
-	switch kind := operation.Kind.(type) {
-	case *pb.Operation_CreateInode:
-		return checkSquashedCreation(caller, inode)
-	case *pb.Operation_SetEntry:
-		return checkEntryChange(caller, inode, kind.SetEntry)
-	case *pb.Operation_ChangeLink:
-		return checkLinkChange(caller, inode, kind.ChangeLink)
-	case *pb.Operation_SetAttributes:
-		return checkSquashedAttributes(caller, inode, kind.SetAttributes)
-	case *pb.Operation_SetXattr:
-		return checkSquashedXattr(caller, inode, kind.SetXattr)
-	case *pb.Operation_AcquireWrite, *pb.Operation_WriteThrough, *pb.Operation_SetHold:
-		return checkOwnerOrWriter(caller, inode)
-	case *pb.Operation_SetCopies:
-		return checkUnseal(caller, inode)
-	}
-	return nil // A commit needs the write lease. Locks are advisory.
-}
+// These are the rules of a mount with root squash, which is not trusted about its descriptors or about what its
+// kernel has permitted. Log entries of format versions 1 and 2 depend on their exact results.
 
 func checkSquashedCreation(caller *pb.Credentials, inode *pb.Inode) error {
 	if inode.Uid != caller.Uid || slices.ContainsFunc(inode.Xattrs, func(xattr *pb.Xattr) bool { return !isUserXattr(xattr.Name) }) {
