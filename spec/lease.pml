@@ -41,6 +41,8 @@ typedef Level {
 Level levels[2];
 byte owner = SOURCE, version;
 byte pendingAck; /* the recall that the peer acknowledges once its mount's lease has ended */
+/* The node's renewer is between its two steps. It has read isPeerExpiryRead as the peer's own expiry. */
+bit isRenewing, isPeerExpiryRead;
 bit isWritten, isMutationApplied, hasLeaderChanged;
 
 #define L levels[level]
@@ -133,6 +135,38 @@ inline receiveRenewal(level) {
 	L.hasExpiry[SOURCE] = L.hasExpiry[SOURCE] || level == WAN || levels[WAN].hasExpiry[SOURCE];
 #endif
 	L.hasExpiry[PEER] = (level == LAN)
+}
+
+/*
+ * The renewer answers a heartbeat that the mount shares among shards. It runs beside the leader, lists no recalls, and
+ * touches only this session. Its steps read the peer's expiry, and then extend the session unless that has a recall.
+ */
+#ifdef BUG_RENEWER_IGNORES_RECALLS
+#define MAY_EXTEND true
+#else
+#define MAY_EXTEND (levels[LAN].recallSerial == 0)
+#endif
+
+inline beginNodeRenewal() {
+#ifdef BUG_RENEWER_READS_EXPIRY_LAST
+	isRenewing = MAY_EXTEND; levels[LAN].isSessionLive = levels[LAN].isSessionLive || isRenewing
+#else
+	isRenewing = 1; isPeerExpiryRead = levels[WAN].hasExpiry[SOURCE]
+#endif
+}
+
+inline endNodeRenewal() {
+#ifdef BUG_RENEWER_READS_EXPIRY_LAST
+	levels[LAN].hasExpiry[SOURCE] = levels[LAN].hasExpiry[SOURCE] || levels[WAN].hasExpiry[SOURCE];
+#else
+	if
+	:: MAY_EXTEND ->
+		levels[LAN].isSessionLive = 1; levels[LAN].hasExpiry[PEER] = 1;
+		levels[LAN].hasExpiry[SOURCE] = levels[LAN].hasExpiry[SOURCE] || isPeerExpiryRead
+	:: else
+	fi;
+#endif
+	isRenewing = 0; isPeerExpiryRead = 0
 }
 
 inline endExpiries(level) {
@@ -246,7 +280,9 @@ active proctype cluster() {
 	do
 	LEVEL_STEPS(WAN)
 	LEVEL_STEPS(LAN)
-	STEP(true, endExpiries(WAN); endExpiries(LAN))
+	STEP(true, endExpiries(WAN); endExpiries(LAN); isRenewing = 0; isPeerExpiryRead = 0)
+	STEP(!isRenewing, beginNodeRenewal())
+	STEP(isRenewing, endNodeRenewal())
 
 	/* The peer as a proxy. */
 	STEP(IS_USABLE(WAN) && MAY_GRANT(LAN), sendGrant(LAN, levels[WAN].heldVersion, SOURCE))

@@ -147,6 +147,10 @@ func (replica *replica) deliverMessage(message *pb.Message) {
 }
 
 func (node *node) receiveFromMount(message *pb.Message) {
+	if message.GetNodeHeartbeat() != nil {
+		node.receiveNodeHeartbeat(message)
+		return
+	}
 	for _, replica := range node.replicas {
 		if replica.group.shard == message.To.Shard && !node.isIsolated {
 			replica.deliverMessage(message)

@@ -97,7 +97,7 @@ func (network *network) cutSite(site uint32) (heal func()) {
 }
 
 func isHeartbeat(message *pb.Message) bool {
-	return message.GetHeartbeat() != nil || message.GetReply().GetTerm() != 0
+	return message.GetHeartbeat() != nil || message.GetReply().GetTerm() != 0 || message.GetNodeHeartbeat() != nil || message.GetNodeRenewal() != nil
 }
 
 // sendMessage sends message from sourceSite, which differs from message.From.Site after a forward.

@@ -103,15 +103,16 @@ func (site *fakeSite) receiveMessage(node uint32, conn *transport.Conn, payload 
 	} else if isShared := site.conns[node].Load() == conn; message.IsPeriodic && isShared {
 		site.t.Error("a periodic heartbeat shares the connection of the requests")
 	}
-	if message.GetHeartbeat() != nil {
+	isHeartbeat := message.GetHeartbeat() != nil || message.GetNodeHeartbeat() != nil
+	if isHeartbeat {
 		site.heartbeatCounts[node].Add(1)
 	}
 	switch {
-	case message.GetHeartbeat() != nil && site.leader.Load() == node:
+	case isHeartbeat && site.leader.Load() == node:
 		conn.Send(transport.ServiceShard, encodeMessage(&pb.Message{
 			From: message.To, To: message.From, RequestId: message.RequestId, IsPeriodic: message.IsPeriodic, Body: &pb.Message_Reply{Reply: new(pb.Reply)},
 		}))
-	case message.GetHeartbeat() == nil && message.Body != nil:
+	case !isHeartbeat && message.Body != nil:
 		site.received <- message
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -245,6 +246,9 @@ func ValidateMessage(message *pb.Message, shardCount uint32) error {
 	if shard := message.From.GetShard(); shard >= shardCount {
 		return fmt.Errorf("sender is shard %d, but the cluster has %d shards", shard, shardCount)
 	}
+	if renewal := message.GetNodeRenewal(); renewal != nil && !lease.IsValidNodeRenewal(renewal, shardCount) {
+		return fmt.Errorf("the lists of the renewal {%v} do not fit each other, or the cluster's %d shards", renewal, shardCount)
+	}
 	for _, grant := range message.GetReply().GetGrants() {
 		if grant.Inode == nil || grant.OwnerSite > fragment.MaxSite {
 			return fmt.Errorf("grant lacks its inode or has the invalid owner site %d", grant.OwnerSite)
@@ -261,6 +265,8 @@ func (session *Session) Receive(sender Sender, message *pb.Message) {
 	switch body := message.Body.(type) {
 	case *pb.Message_Reply:
 		session.getShardByNumber(message.From.GetShard()).receiveReply(sender.GetNode(), message)
+	case *pb.Message_NodeRenewal:
+		session.receiveNodeRenewal(sender.GetNode(), message)
 	case *pb.Message_Recalls:
 		session.getShardByNumber(message.From.GetShard()).receiveRecalls(sender.GetNode(), body.Recalls)
 	case *pb.Message_FindReferences:

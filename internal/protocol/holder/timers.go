@@ -18,11 +18,6 @@ const (
 	searchDelay = 250 * time.Millisecond
 	// reconnectDelay is the silence in which a mount restores the connections that its own pause or a reset has ended.
 	reconnectDelay = time.Second
-	// idleTimeout is the time without use after which a shard gets too few heartbeats to keep its leases.
-	idleTimeout = 2 * time.Minute
-	// presenceInterval is the period of the heartbeats to an idle shard. They register the mount again if the shard has
-	// taken it for dead. An orphan is first examined later than that after its last name has gone.
-	presenceInterval = 10 * time.Second
 	// pauseThreshold is the gap between two ticks above which this process was paused or suspended.
 	pauseThreshold = 2 * lease.RenewalInterval
 )
@@ -70,47 +65,26 @@ func (session *Session) runTick(current tick) {
 	}
 	// A request that is admitted after this store sets the flag again.
 	session.isPolling.Store(false)
-	usedBytes := 0
+	usedBytes, round := 0, new(heartbeatRound)
 	for shard := range session.iterateShards {
-		usedBytes += shard.runTick(current)
+		usedBytes += shard.runTick(current, round)
 	}
+	session.sendNodeHeartbeats(round)
 	session.trimCaches(usedBytes-session.cacheBytes, current.now)
-}
-
-func (session *Session) newHeartbeat(usage []*pb.Usage) *pb.Message {
-	return &pb.Message{
-		RequestId: session.lastRequestID.Add(1),
-		Body:      &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: usage, HasExited: session.hasExited}},
-	}
-}
-
-// AddUsage queues usage for the next heartbeat to a shard. Call it from Handler.RunMaintenance.
-func (session *Session) AddUsage(shardNumber uint32, usage *pb.Usage) {
-	shard := session.getShardByNumber(shardNumber)
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	shard.usage = append(shard.usage, usage)
 }
 
 func (shard *shard) isActiveLocked(now clock.Instant) bool {
 	return len(shard.requests) > 0 || shard.lastUse != 0 && now.Sub(shard.lastUse) < idleTimeout
 }
 
-// runTick sends what is due and returns the size of the cache.
-func (shard *shard) runTick(current tick) (usedBytes int) {
+// runTick sends what is due, or adds it to round, and returns the size of the cache.
+func (shard *shard) runTick(current tick, round *heartbeatRound) (usedBytes int) {
 	shard.mutex.Lock()
 	shard.redirectCount = 0
 	silence := shard.checkSilenceLocked(current)
 	messages := shard.listDueRequestsLocked(current)
-	if current.isRenewalDue && (shard.isActiveLocked(current.now) || len(shard.usage) > 0) {
-		heartbeat := shard.session.newHeartbeat(shard.usage)
-		heartbeat.IsPeriodic = true
-		messages, shard.usage = append(messages, heartbeat), nil
-		shard.expectAnswerLocked(current.now)
-		shard.lastHeartbeat = current.now
-	} else if shard.lastUse != 0 && current.now.Sub(max(shard.lastUse, shard.lastHeartbeat)) >= presenceInterval {
-		messages, shard.lastHeartbeat = append(messages, shard.session.newHeartbeat(nil)), current.now
-		shard.leader = cmp.Or(shard.env.GetLeader(shard.number), shard.leader)
+	if heartbeat := shard.scheduleHeartbeatLocked(current, round); heartbeat != nil {
+		messages = append(messages, heartbeat)
 	}
 	if len(shard.requests) > 0 {
 		shard.session.isPolling.Store(true)

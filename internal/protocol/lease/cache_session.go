@@ -99,8 +99,8 @@ func (cache *Cache) GetExpiry(grantorSite, ownerSite uint32) clock.Instant {
 func (cache *Cache) ListExpiries(grantorSite uint32, now clock.Instant) (expiries []*pb.Expiry) {
 	if session := cache.sessions[grantorSite]; session != nil {
 		for site, expiry := range &session.expiries {
-			if remaining := expiry.Sub(now) - DriftMargin; remaining > 0 {
-				expiries = append(expiries, &pb.Expiry{OwnerSite: uint32(site), DurationNs: int64(min(remaining, Duration))})
+			if remaining := GetNestedDuration(expiry, now); remaining > 0 {
+				expiries = append(expiries, &pb.Expiry{OwnerSite: uint32(site), DurationNs: int64(remaining)})
 			}
 		}
 	}

@@ -27,10 +27,9 @@ func (holder Holder) Compare(other Holder) int {
 
 // Session is the grantor's side of a session.
 type Session struct {
+	// renewalSlot is blocked while the session has unacknowledged recalls, and once it is closed.
+	renewalSlot
 	Holder Holder
-	Number uint64
-	// expiry is not before any expiry that the holder computes.
-	expiry clock.Instant
 	leases map[uint64]grantedLease
 	// recalls are unacknowledged. unsent is the part that TakeUnsent has not returned yet.
 	recalls map[uint64]pendingRecall
@@ -51,6 +50,7 @@ type pendingRecall struct {
 // Table records the leases that one leader of one shard has granted.
 type Table struct {
 	sessions map[Holder]*Session
+	renewer  *Renewer
 	// holders lists, by fragment, the sessions that have a lease or an unacknowledged recall.
 	holders    map[uint64]map[*Session]struct{}
 	parts      partIndex
@@ -68,9 +68,12 @@ func GetFirstSession(term uint64) uint64 { return term << 32 }
 func NewTable(term uint64, maxLeases int) *Table {
 	return &Table{
 		sessions: map[Holder]*Session{}, holders: map[uint64]map[*Session]struct{}{},
-		lastNumber: GetFirstSession(term), maxLeases: maxLeases,
+		lastNumber: GetFirstSession(term), maxLeases: maxLeases, renewer: newRenewer(),
 	}
 }
+
+// GetRenewer returns the part of the table that other goroutines may use.
+func (table *Table) GetRenewer() *Renewer { return table.renewer }
 
 // GetSession returns the session of holder, or nil.
 func (table *Table) GetSession(holder Holder) *Session { return table.sessions[holder] }
@@ -78,7 +81,7 @@ func (table *Table) GetSession(holder Holder) *Session { return table.sessions[h
 // GetExpiry returns when the leases of holder end unless they are renewed, or 0 if it has no session.
 func (table *Table) GetExpiry(holder Holder) clock.Instant {
 	if session := table.sessions[holder]; session != nil {
-		return session.expiry
+		return session.getExpiry()
 	}
 	return 0
 }
@@ -88,17 +91,21 @@ func (table *Table) OpenSession(holder Holder, now clock.Instant) *Session {
 	session := table.sessions[holder]
 	if session == nil {
 		table.lastNumber++
-		session = &Session{
-			Holder: holder, Number: table.lastNumber, expiry: now,
-			leases: map[uint64]grantedLease{}, recalls: map[uint64]pendingRecall{},
-		}
+		session = &Session{Holder: holder, leases: map[uint64]grantedLease{}, recalls: map[uint64]pendingRecall{}}
+		session.Number = table.lastNumber
+		session.state.Store(int64(now) &^ blockedBit)
 		table.sessions[holder] = session
+		if holder.Mount != 0 {
+			table.renewer.setSlot(holder.Mount, &session.renewalSlot)
+		}
 	}
 	return session
 }
 
 // CloseSession removes session with its leases, and returns the fragments whose recall this completes.
 func (table *Table) CloseSession(session *Session) []uint64 {
+	session.blockRenewals()
+	table.renewer.RemoveMount(session.Holder.Mount)
 	delete(table.sessions, session.Holder)
 	recalled := slices.Sorted(maps.Keys(session.recalls))
 	leased := session.leases
@@ -113,11 +120,11 @@ func (table *Table) CloseSession(session *Session) []uint64 {
 	return recalled
 }
 
-// ListExpired returns the sessions that should be closed, in a deterministic order.
+// ListExpired returns the sessions that must now be closed, in a deterministic order. The Renewer no longer extends them.
 func (table *Table) ListExpired(now clock.Instant) []*Session {
 	var expired []*Session
 	for _, session := range table.sessions {
-		if now > session.expiry.Add(sessionRetention) {
+		if session.blockIfExpired(now.Add(-sessionRetention)) {
 			expired = append(expired, session)
 		}
 	}
@@ -149,7 +156,7 @@ func (session *Session) GetSerial(id uint64) uint64 { return session.leases[id].
 
 // Renew extends the session to Duration after the request with sentAtNs arrived at receivedAt. No element of expiries may be longer.
 func (session *Session) Renew(receivedAt clock.Instant, sentAtNs int64, expiries []*pb.Expiry) *pb.Renewal {
-	session.expiry = max(session.expiry, receivedAt.Add(Duration+DriftMargin))
+	session.extendExpiry(receivedAt, true)
 	renewal := &pb.Renewal{SentAtNs: sentAtNs, Expiries: expiries}
 	for _, id := range slices.Sorted(maps.Keys(session.recalls)) {
 		renewal.Recalls = append(renewal.Recalls, &pb.LeaseSerial{Fragment: id, Serial: session.recalls[id].serial})

@@ -10,7 +10,7 @@ import (
 
 func (table *Table) recallLease(session *Session, id uint64) {
 	table.lastSerial++
-	session.recalls[id] = pendingRecall{grantedLease{table.lastSerial, session.leases[id].ownerSite}, session.expiry}
+	session.recalls[id] = pendingRecall{grantedLease{table.lastSerial, session.leases[id].ownerSite}, session.blockRenewals()}
 	delete(session.leases, id)
 	table.leaseCount--
 	if len(session.unsent) == 0 {
@@ -98,6 +98,9 @@ func (table *Table) Acknowledge(holder Holder, ack *pb.RecallAck) []uint64 {
 			table.unlinkHolder(id, session)
 			completed = append(completed, id)
 		}
+	}
+	if !session.HasRecalls() {
+		session.unblockRenewals()
 	}
 	return completed
 }

@@ -59,8 +59,9 @@ type rpcClient struct {
 	activity   activityTable
 }
 
-func newRPCClient(term *termContext, peers *peerSet) *rpcClient {
-	return &rpcClient{termContext: term, peers: peers, openCalls: map[uint64]*call{}, lastCallID: getPushID(term.config.Term), activity: activityTable{}}
+func newRPCClient(term *termContext, peers *peerSet, renewer *lease.Renewer) *rpcClient {
+	activity := activityTable{map[uint64]*mountActivity{}, renewer}
+	return &rpcClient{termContext: term, peers: peers, openCalls: map[uint64]*call{}, lastCallID: getPushID(term.config.Term), activity: activity}
 }
 
 func (rpc *rpcClient) openCall(template *pb.Message) *call {

@@ -71,7 +71,7 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 	requests, moves, stagingCounts := requestSet{}, moveSet{}, extentCounts{}
 
 	peers := newPeerSet(term)
-	rpc := newRPCClient(term, peers)
+	rpc := newRPCClient(term, peers, table.GetRenewer())
 	locator := newLocator(term, peers, rpc)
 	pointerRepair := newPointerRepairer(term, peers, rpc, locator)
 	resolver := newIntentResolver(term, peers, rpc)

@@ -84,12 +84,22 @@ func (grantor *grantor) renewSession(session *lease.Session, request *pb.Message
 	now := grantor.env.Now()
 	expiries := []*pb.Expiry{{OwnerSite: grantor.config.Site, DurationNs: int64(lease.Duration)}}
 	for _, peer := range grantor.peers.all {
-		if remaining := grantor.cache.GetExpiry(peer.site, peer.site).Sub(now) - lease.DriftMargin; remaining > 0 && session.Holder.Mount != 0 {
-			expiries = append(expiries, &pb.Expiry{OwnerSite: peer.site, DurationNs: int64(min(remaining, lease.Duration))})
+		if remaining := lease.GetNestedDuration(grantor.cache.GetExpiry(peer.site, peer.site), now); remaining > 0 && session.Holder.Mount != 0 {
+			expiries = append(expiries, &pb.Expiry{OwnerSite: peer.site, DurationNs: int64(remaining)})
 		}
 	}
 	// The holder counts from before that arrival. A late reply must not extend the leases of one that has died since.
 	return session.Renew(clock.Instant(request.ReceivedAtNs), request.SentAtNs, expiries)
+}
+
+// publishPeerExpiries gives the lease.Renewer the limits that renewSession applies. No task may be running, so that the
+// recalls which came with them have been passed on.
+func (grantor *grantor) publishPeerExpiries() {
+	expiries := make([]lease.PeerExpiry, 0, fragment.MaxSite)
+	for _, peer := range grantor.peers.all {
+		expiries = append(expiries, lease.PeerExpiry{Site: peer.site, Expiry: grantor.cache.GetExpiry(peer.site, peer.site)})
+	}
+	grantor.table.GetRenewer().SetPeerExpiries(expiries)
 }
 
 // attachSession completes a reply whose grants have serials of session, which may be nil. The renewal

@@ -69,6 +69,8 @@ func (heartbeats *heartbeatManager) serveHeartbeat(request *pb.Message, heartbea
 	if heartbeat.GetClose() && holder.Mount != 0 {
 		heartbeats.registry.startRemoval(holder)
 		heartbeats.scheduler.Go(func() { heartbeats.registry.unregisterMount(holder) })
+	} else if holder.Mount != 0 {
+		heartbeats.registry.addIdleMount(holder)
 	}
 	heartbeats.answerHeartbeat(request)
 }
@@ -159,6 +161,7 @@ func (heartbeats *heartbeatManager) receiveHeartbeatReply(message *pb.Message) {
 
 // sendHeartbeats sends the heartbeats to the peers, with this site's use of their fragments.
 func (heartbeats *heartbeatManager) sendHeartbeats() {
+	heartbeats.placer.receiveMountUsage(heartbeats.table.GetRenewer().TakeUsage())
 	heartbeats.placer.observeLocalUsage()
 	for _, peer := range heartbeats.peers.all {
 		heartbeats.sendHeartbeat(peer, heartbeats.placer.takeUsageReport(peer.site))

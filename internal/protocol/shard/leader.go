@@ -152,10 +152,14 @@ func (leader *Leader) runTasks() {
 	leader.peers.detectPause()
 	leader.peers.recordOutages()
 	leader.scheduler.Run()
+	leader.grantor.publishPeerExpiries()
 	leader.table.TakeUnsent(func(holder lease.Holder, recalls *pb.Recalls) {
 		leader.sendOneWay(leader.getHolderAddress(holder), &pb.Message{Body: &pb.Message_Recalls{Recalls: recalls}})
 	})
 }
+
+// GetRenewer returns what answers the leader's share of a pb.NodeHeartbeat. It must not be used after Stop.
+func (leader *Leader) GetRenewer() *lease.Renewer { return leader.table.GetRenewer() }
 
 // Stop abandons all requests. Their senders repeat them at the next leader.
 func (leader *Leader) Stop() {

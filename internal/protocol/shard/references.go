@@ -82,10 +82,18 @@ func (registry *holderRegistry) watchInheritedMounts() {
 	registry.askMounts(mounts, nil)
 }
 
+// addIdleMount leaves the heartbeats of a registered mount without a session to the lease.Renewer. They would change nothing.
+func (registry *holderRegistry) addIdleMount(holder lease.Holder) {
+	if registry.table.GetSession(holder) == nil && !registry.isChanging(holder) && registry.view.IsRegistered(holder.Mount) {
+		registry.table.GetRenewer().AddIdleMount(holder.Mount)
+	}
+}
+
 // unregisterMount fails if holder may have leases.
 func (registry *holderRegistry) unregisterMount(holder lease.Holder) (isUnregistered bool) {
 	defer registry.holderLocks.Lock(registry.scheduler, holder)()
 	if !registry.registered[holder] && registry.view.IsRegistered(holder.Mount) {
+		registry.table.GetRenewer().RemoveMount(holder.Mount) // Its next heartbeat must register it again.
 		change := &pb.ChangeHolderRegistry{Site: holder.Site, Mount: holder.Mount, Remove: true, ChangesRegistration: true}
 		registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
 	}

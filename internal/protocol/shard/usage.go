@@ -90,8 +90,12 @@ func newPlacer(
 func (placer *placer) receiveUsage(holder lease.Holder, report []*pb.Usage) {
 	if holder.Mount == 0 {
 		placer.observeUsage(holder.Site, report)
-		return
+	} else {
+		placer.receiveMountUsage(report)
 	}
+}
+
+func (placer *placer) receiveMountUsage(report []*pb.Usage) {
 	for _, usage := range report {
 		placer.usage.addUsage(placer.config.Site, usage)
 		if placer.peers.getPeer(usage.OwnerSite) != nil {

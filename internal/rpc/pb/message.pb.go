@@ -327,6 +327,8 @@ type Message struct {
 	//	*Message_Load
 	//	*Message_WorkingSet
 	//	*Message_ReadPage
+	//	*Message_NodeHeartbeat
+	//	*Message_NodeRenewal
 	//	*Message_Recalls
 	//	*Message_Probe
 	//	*Message_AuditExtents
@@ -563,6 +565,24 @@ func (x *Message) GetReadPage() *ReadPage {
 	return nil
 }
 
+func (x *Message) GetNodeHeartbeat() *NodeHeartbeat {
+	if x != nil {
+		if x, ok := x.Body.(*Message_NodeHeartbeat); ok {
+			return x.NodeHeartbeat
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetNodeRenewal() *NodeRenewal {
+	if x != nil {
+		if x, ok := x.Body.(*Message_NodeRenewal); ok {
+			return x.NodeRenewal
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetRecalls() *Recalls {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Recalls); ok {
@@ -788,6 +808,15 @@ type Message_ReadPage struct {
 	ReadPage *ReadPage `protobuf:"bytes,120,opt,name=read_page,json=readPage,proto3,oneof"`
 }
 
+type Message_NodeHeartbeat struct {
+	// Between a mount and a node, for all shards that the node leads.
+	NodeHeartbeat *NodeHeartbeat `protobuf:"bytes,140,opt,name=node_heartbeat,json=nodeHeartbeat,proto3,oneof"`
+}
+
+type Message_NodeRenewal struct {
+	NodeRenewal *NodeRenewal `protobuf:"bytes,141,opt,name=node_renewal,json=nodeRenewal,proto3,oneof"`
+}
+
 type Message_Recalls struct {
 	// Requests to lease holders and write lease holders.
 	Recalls *Recalls `protobuf:"bytes,23,opt,name=recalls,proto3,oneof"`
@@ -893,6 +922,10 @@ func (*Message_Load) isMessage_Body() {}
 func (*Message_WorkingSet) isMessage_Body() {}
 
 func (*Message_ReadPage) isMessage_Body() {}
+
+func (*Message_NodeHeartbeat) isMessage_Body() {}
+
+func (*Message_NodeRenewal) isMessage_Body() {}
 
 func (*Message_Recalls) isMessage_Body() {}
 
@@ -3195,6 +3228,184 @@ func (x *Heartbeat) GetHasExited() bool {
 	return false
 }
 
+// NodeHeartbeat stands for a periodic Heartbeat to each of shards. The node answers for those that need only a
+// renewal with one NodeRenewal, and passes a Heartbeat to each of the others.
+type NodeHeartbeat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Usage         []*ShardUsage          `protobuf:"bytes,2,rep,name=usage,proto3" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeHeartbeat) Reset() {
+	*x = NodeHeartbeat{}
+	mi := &file_message_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeHeartbeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeHeartbeat) ProtoMessage() {}
+
+func (x *NodeHeartbeat) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeHeartbeat.ProtoReflect.Descriptor instead.
+func (*NodeHeartbeat) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *NodeHeartbeat) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *NodeHeartbeat) GetUsage() []*ShardUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+type ShardUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Usage         []*Usage               `protobuf:"bytes,2,rep,name=usage,proto3" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardUsage) Reset() {
+	*x = ShardUsage{}
+	mi := &file_message_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardUsage) ProtoMessage() {}
+
+func (x *ShardUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
+func (*ShardUsage) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ShardUsage) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardUsage) GetUsage() []*Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// NodeRenewal stands for a Reply of each of shards, with a Renewal that has no recalls and repeats Message.sent_at_ns.
+type NodeRenewal struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// sessions has the Reply.session of each shard.
+	Sessions []uint64 `protobuf:"varint,2,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	// peer_site_masks has, for each shard, bit N set if it has an Expiry for site N. That for the own site is implied.
+	PeerSiteMasks []uint32 `protobuf:"varint,3,rep,packed,name=peer_site_masks,json=peerSiteMasks,proto3" json:"peer_site_masks,omitempty"`
+	// peer_durations_ms has the duration of each of those, in the order of shards and then of sites.
+	PeerDurationsMs []uint32 `protobuf:"varint,4,rep,packed,name=peer_durations_ms,json=peerDurationsMs,proto3" json:"peer_durations_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *NodeRenewal) Reset() {
+	*x = NodeRenewal{}
+	mi := &file_message_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeRenewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeRenewal) ProtoMessage() {}
+
+func (x *NodeRenewal) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeRenewal.ProtoReflect.Descriptor instead.
+func (*NodeRenewal) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *NodeRenewal) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *NodeRenewal) GetSessions() []uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *NodeRenewal) GetPeerSiteMasks() []uint32 {
+	if x != nil {
+		return x.PeerSiteMasks
+	}
+	return nil
+}
+
+func (x *NodeRenewal) GetPeerDurationsMs() []uint32 {
+	if x != nil {
+		return x.PeerDurationsMs
+	}
+	return nil
+}
+
 // Usage counts the use of one directory since the previous report. It is sent to the shard of each
 // fragment that it is about: the opened file, and each of its ancestors.
 type Usage struct {
@@ -3216,7 +3427,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3439,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3452,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{21}
+	return file_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Usage) GetDirectory() uint64 {
@@ -3301,7 +3512,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3524,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3537,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{22}
+	return file_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Renewal) GetSentAtNs() int64 {
@@ -3360,7 +3571,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3583,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3596,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{23}
+	return file_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Expiry) GetOwnerSite() uint32 {
@@ -3414,7 +3625,7 @@ type Recalls struct {
 
 func (x *Recalls) Reset() {
 	*x = Recalls{}
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3637,7 @@ func (x *Recalls) String() string {
 func (*Recalls) ProtoMessage() {}
 
 func (x *Recalls) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3650,7 @@ func (x *Recalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalls.ProtoReflect.Descriptor instead.
 func (*Recalls) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{24}
+	return file_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Recalls) GetSession() uint64 {
@@ -3466,7 +3677,7 @@ type RecallAck struct {
 
 func (x *RecallAck) Reset() {
 	*x = RecallAck{}
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3689,7 @@ func (x *RecallAck) String() string {
 func (*RecallAck) ProtoMessage() {}
 
 func (x *RecallAck) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3702,7 @@ func (x *RecallAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallAck.ProtoReflect.Descriptor instead.
 func (*RecallAck) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{25}
+	return file_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecallAck) GetSession() uint64 {
@@ -3527,7 +3738,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3750,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3763,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{26}
+	return file_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Probe) GetMount() uint64 {
@@ -3598,7 +3809,7 @@ type FindReferences struct {
 
 func (x *FindReferences) Reset() {
 	*x = FindReferences{}
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3821,7 @@ func (x *FindReferences) String() string {
 func (*FindReferences) ProtoMessage() {}
 
 func (x *FindReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3834,7 @@ func (x *FindReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReferences.ProtoReflect.Descriptor instead.
 func (*FindReferences) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{27}
+	return file_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FindReferences) GetOrphans() []uint64 {
@@ -3672,7 +3883,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3895,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3908,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{28}
+	return file_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Inspect) GetFragments() []uint64 {
@@ -3762,7 +3973,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3774,7 +3985,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3787,7 +3998,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{29}
+	return file_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Move) GetFragments() []uint64 {
@@ -3821,7 +4032,7 @@ type CheckLoans struct {
 
 func (x *CheckLoans) Reset() {
 	*x = CheckLoans{}
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +4044,7 @@ func (x *CheckLoans) String() string {
 func (*CheckLoans) ProtoMessage() {}
 
 func (x *CheckLoans) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +4057,7 @@ func (x *CheckLoans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoans.ProtoReflect.Descriptor instead.
 func (*CheckLoans) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{30}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CheckLoans) GetFragments() []uint64 {
@@ -3868,7 +4079,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +4091,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +4104,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -3922,7 +4133,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +4145,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4158,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -3986,7 +4197,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +4209,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4222,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -4071,7 +4282,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4294,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4307,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -4145,7 +4356,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4157,7 +4368,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4170,7 +4381,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -4197,7 +4408,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4209,7 +4420,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4222,7 +4433,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -4242,7 +4453,7 @@ type CopyEntries struct {
 
 func (x *CopyEntries) Reset() {
 	*x = CopyEntries{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4254,7 +4465,7 @@ func (x *CopyEntries) String() string {
 func (*CopyEntries) ProtoMessage() {}
 
 func (x *CopyEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +4478,7 @@ func (x *CopyEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyEntries.ProtoReflect.Descriptor instead.
 func (*CopyEntries) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CopyEntries) GetBatches() []*EntryBatch {
@@ -4289,7 +4500,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4512,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4525,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EntryBatch) GetCopy() *EntryCopy {
@@ -4350,7 +4561,7 @@ type EntryCopy struct {
 
 func (x *EntryCopy) Reset() {
 	*x = EntryCopy{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4362,7 +4573,7 @@ func (x *EntryCopy) String() string {
 func (*EntryCopy) ProtoMessage() {}
 
 func (x *EntryCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4375,7 +4586,7 @@ func (x *EntryCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryCopy.ProtoReflect.Descriptor instead.
 func (*EntryCopy) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EntryCopy) GetDirectory() uint64 {
@@ -4434,7 +4645,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4446,7 +4657,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4459,7 +4670,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -4494,7 +4705,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4506,7 +4717,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4519,7 +4730,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{41}
+	return file_message_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -4539,7 +4750,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4551,7 +4762,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4564,7 +4775,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{42}
+	return file_message_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Row) GetKey() []byte {
@@ -4590,7 +4801,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4813,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4826,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{43}
+	return file_message_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -4640,7 +4851,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4652,7 +4863,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4665,7 +4876,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{44}
+	return file_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -4709,7 +4920,7 @@ type EnsurePathPinned struct {
 
 func (x *EnsurePathPinned) Reset() {
 	*x = EnsurePathPinned{}
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4721,7 +4932,7 @@ func (x *EnsurePathPinned) String() string {
 func (*EnsurePathPinned) ProtoMessage() {}
 
 func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4734,7 +4945,7 @@ func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsurePathPinned.ProtoReflect.Descriptor instead.
 func (*EnsurePathPinned) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{45}
+	return file_message_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EnsurePathPinned) GetDirectory() uint64 {
@@ -4766,7 +4977,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[46]
+	mi := &file_message_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4778,7 +4989,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[46]
+	mi := &file_message_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4791,7 +5002,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{46}
+	return file_message_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -4825,7 +5036,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[47]
+	mi := &file_message_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +5048,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[47]
+	mi := &file_message_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4850,7 +5061,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{47}
+	return file_message_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -4877,7 +5088,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\x8b\x0f\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\x87\x10\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -4908,7 +5119,9 @@ const file_message_proto_rawDesc = "" +
 	"\x04load\x18Z \x01(\v2\f.roamfs.LoadH\x00R\x04load\x12;\n" +
 	"\vworking_set\x18[ \x01(\v2\x18.roamfs.StoredWorkingSetH\x00R\n" +
 	"workingSet\x12/\n" +
-	"\tread_page\x18x \x01(\v2\x10.roamfs.ReadPageH\x00R\breadPage\x12+\n" +
+	"\tread_page\x18x \x01(\v2\x10.roamfs.ReadPageH\x00R\breadPage\x12?\n" +
+	"\x0enode_heartbeat\x18\x8c\x01 \x01(\v2\x15.roamfs.NodeHeartbeatH\x00R\rnodeHeartbeat\x129\n" +
+	"\fnode_renewal\x18\x8d\x01 \x01(\v2\x13.roamfs.NodeRenewalH\x00R\vnodeRenewal\x12+\n" +
 	"\arecalls\x18\x17 \x01(\v2\x0f.roamfs.RecallsH\x00R\arecalls\x12%\n" +
 	"\x05probe\x18\x18 \x01(\v2\r.roamfs.ProbeH\x00R\x05probe\x12;\n" +
 	"\raudit_extents\x18\x19 \x01(\v2\x14.roamfs.AuditExtentsH\x00R\fauditExtents\x12+\n" +
@@ -5140,7 +5353,19 @@ const file_message_proto_rawDesc = "" +
 	"\x05usage\x18\x01 \x03(\v2\r.roamfs.UsageR\x05usage\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x1d\n" +
 	"\n" +
-	"has_exited\x18\x03 \x01(\bR\thasExited\"\xc7\x01\n" +
+	"has_exited\x18\x03 \x01(\bR\thasExited\"Q\n" +
+	"\rNodeHeartbeat\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12(\n" +
+	"\x05usage\x18\x02 \x03(\v2\x12.roamfs.ShardUsageR\x05usage\"G\n" +
+	"\n" +
+	"ShardUsage\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
+	"\x05usage\x18\x02 \x03(\v2\r.roamfs.UsageR\x05usage\"\x95\x01\n" +
+	"\vNodeRenewal\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x1a\n" +
+	"\bsessions\x18\x02 \x03(\x04R\bsessions\x12&\n" +
+	"\x0fpeer_site_masks\x18\x03 \x03(\rR\rpeerSiteMasks\x12*\n" +
+	"\x11peer_durations_ms\x18\x04 \x03(\rR\x0fpeerDurationsMs\"\xc7\x01\n" +
 	"\x05Usage\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +
@@ -5300,7 +5525,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_message_proto_goTypes = []any{
 	(Class)(0),               // 0: roamfs.Class
 	(Code)(0),                // 1: roamfs.Code
@@ -5326,167 +5551,174 @@ var file_message_proto_goTypes = []any{
 	(*Rename)(nil),           // 21: roamfs.Rename
 	(*LeaseSerial)(nil),      // 22: roamfs.LeaseSerial
 	(*Heartbeat)(nil),        // 23: roamfs.Heartbeat
-	(*Usage)(nil),            // 24: roamfs.Usage
-	(*Renewal)(nil),          // 25: roamfs.Renewal
-	(*Expiry)(nil),           // 26: roamfs.Expiry
-	(*Recalls)(nil),          // 27: roamfs.Recalls
-	(*RecallAck)(nil),        // 28: roamfs.RecallAck
-	(*Probe)(nil),            // 29: roamfs.Probe
-	(*FindReferences)(nil),   // 30: roamfs.FindReferences
-	(*Inspect)(nil),          // 31: roamfs.Inspect
-	(*Move)(nil),             // 32: roamfs.Move
-	(*CheckLoans)(nil),       // 33: roamfs.CheckLoans
-	(*AuditExtents)(nil),     // 34: roamfs.AuditExtents
-	(*ExtentClaim)(nil),      // 35: roamfs.ExtentClaim
-	(*Origin)(nil),           // 36: roamfs.Origin
-	(*Prepare)(nil),          // 37: roamfs.Prepare
-	(*QueryDecision)(nil),    // 38: roamfs.QueryDecision
-	(*Stage)(nil),            // 39: roamfs.Stage
-	(*CopyEntries)(nil),      // 40: roamfs.CopyEntries
-	(*EntryBatch)(nil),       // 41: roamfs.EntryBatch
-	(*EntryCopy)(nil),        // 42: roamfs.EntryCopy
-	(*Deliver)(nil),          // 43: roamfs.Deliver
-	(*Transfer)(nil),         // 44: roamfs.Transfer
-	(*Row)(nil),              // 45: roamfs.Row
-	(*PullMoves)(nil),        // 46: roamfs.PullMoves
-	(*RevokePin)(nil),        // 47: roamfs.RevokePin
-	(*EnsurePathPinned)(nil), // 48: roamfs.EnsurePathPinned
-	(*FindChildren)(nil),     // 49: roamfs.FindChildren
-	(*ChildLink)(nil),        // 50: roamfs.ChildLink
-	(*Pointer)(nil),          // 51: roamfs.Pointer
-	(*Load)(nil),             // 52: roamfs.Load
-	(*StoredWorkingSet)(nil), // 53: roamfs.StoredWorkingSet
-	(*Resolve)(nil),          // 54: roamfs.Resolve
-	(*SetPin)(nil),           // 55: roamfs.SetPin
-	(*Push)(nil),             // 56: roamfs.Push
-	(*Recover)(nil),          // 57: roamfs.Recover
-	(*LinkEstimate)(nil),     // 58: roamfs.LinkEstimate
-	(*TreeReply)(nil),        // 59: roamfs.TreeReply
-	(*RecoveryReply)(nil),    // 60: roamfs.RecoveryReply
-	(*Entry)(nil),            // 61: roamfs.Entry
-	(*Inode)(nil),            // 62: roamfs.Inode
-	(*SlicePatch)(nil),       // 63: roamfs.SlicePatch
-	(*Operation)(nil),        // 64: roamfs.Operation
-	(*CommitWrite)(nil),      // 65: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 66: roamfs.SetAttributes
-	(*Seal)(nil),             // 67: roamfs.Seal
-	(*FreezeTree)(nil),       // 68: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 69: roamfs.AddReferences
-	(*DetachChildren)(nil),   // 70: roamfs.DetachChildren
-	(*Lock)(nil),             // 71: roamfs.Lock
-	(*Extent)(nil),           // 72: roamfs.Extent
-	(*TransactionID)(nil),    // 73: roamfs.TransactionID
-	(*ParentLink)(nil),       // 74: roamfs.ParentLink
+	(*NodeHeartbeat)(nil),    // 24: roamfs.NodeHeartbeat
+	(*ShardUsage)(nil),       // 25: roamfs.ShardUsage
+	(*NodeRenewal)(nil),      // 26: roamfs.NodeRenewal
+	(*Usage)(nil),            // 27: roamfs.Usage
+	(*Renewal)(nil),          // 28: roamfs.Renewal
+	(*Expiry)(nil),           // 29: roamfs.Expiry
+	(*Recalls)(nil),          // 30: roamfs.Recalls
+	(*RecallAck)(nil),        // 31: roamfs.RecallAck
+	(*Probe)(nil),            // 32: roamfs.Probe
+	(*FindReferences)(nil),   // 33: roamfs.FindReferences
+	(*Inspect)(nil),          // 34: roamfs.Inspect
+	(*Move)(nil),             // 35: roamfs.Move
+	(*CheckLoans)(nil),       // 36: roamfs.CheckLoans
+	(*AuditExtents)(nil),     // 37: roamfs.AuditExtents
+	(*ExtentClaim)(nil),      // 38: roamfs.ExtentClaim
+	(*Origin)(nil),           // 39: roamfs.Origin
+	(*Prepare)(nil),          // 40: roamfs.Prepare
+	(*QueryDecision)(nil),    // 41: roamfs.QueryDecision
+	(*Stage)(nil),            // 42: roamfs.Stage
+	(*CopyEntries)(nil),      // 43: roamfs.CopyEntries
+	(*EntryBatch)(nil),       // 44: roamfs.EntryBatch
+	(*EntryCopy)(nil),        // 45: roamfs.EntryCopy
+	(*Deliver)(nil),          // 46: roamfs.Deliver
+	(*Transfer)(nil),         // 47: roamfs.Transfer
+	(*Row)(nil),              // 48: roamfs.Row
+	(*PullMoves)(nil),        // 49: roamfs.PullMoves
+	(*RevokePin)(nil),        // 50: roamfs.RevokePin
+	(*EnsurePathPinned)(nil), // 51: roamfs.EnsurePathPinned
+	(*FindChildren)(nil),     // 52: roamfs.FindChildren
+	(*ChildLink)(nil),        // 53: roamfs.ChildLink
+	(*Pointer)(nil),          // 54: roamfs.Pointer
+	(*Load)(nil),             // 55: roamfs.Load
+	(*StoredWorkingSet)(nil), // 56: roamfs.StoredWorkingSet
+	(*Resolve)(nil),          // 57: roamfs.Resolve
+	(*SetPin)(nil),           // 58: roamfs.SetPin
+	(*Push)(nil),             // 59: roamfs.Push
+	(*Recover)(nil),          // 60: roamfs.Recover
+	(*LinkEstimate)(nil),     // 61: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 62: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 63: roamfs.RecoveryReply
+	(*Entry)(nil),            // 64: roamfs.Entry
+	(*Inode)(nil),            // 65: roamfs.Inode
+	(*SlicePatch)(nil),       // 66: roamfs.SlicePatch
+	(*Operation)(nil),        // 67: roamfs.Operation
+	(*CommitWrite)(nil),      // 68: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 69: roamfs.SetAttributes
+	(*Seal)(nil),             // 70: roamfs.Seal
+	(*FreezeTree)(nil),       // 71: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 72: roamfs.AddReferences
+	(*DetachChildren)(nil),   // 73: roamfs.DetachChildren
+	(*Lock)(nil),             // 74: roamfs.Lock
+	(*Extent)(nil),           // 75: roamfs.Extent
+	(*TransactionID)(nil),    // 76: roamfs.TransactionID
+	(*ParentLink)(nil),       // 77: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,   // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,   // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,   // 2: roamfs.Message.class:type_name -> roamfs.Class
-	51,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	54,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,   // 4: roamfs.Message.reply:type_name -> roamfs.Reply
 	8,   // 5: roamfs.Message.read:type_name -> roamfs.Read
 	11,  // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
 	23,  // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
-	28,  // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
-	31,  // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
-	32,  // 10: roamfs.Message.move:type_name -> roamfs.Move
-	52,  // 11: roamfs.Message.load:type_name -> roamfs.Load
-	53,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
+	31,  // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
+	34,  // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
+	35,  // 10: roamfs.Message.move:type_name -> roamfs.Move
+	55,  // 11: roamfs.Message.load:type_name -> roamfs.Load
+	56,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
 	10,  // 13: roamfs.Message.read_page:type_name -> roamfs.ReadPage
-	27,  // 14: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	29,  // 15: roamfs.Message.probe:type_name -> roamfs.Probe
-	34,  // 16: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	37,  // 17: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	54,  // 18: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	38,  // 19: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	39,  // 20: roamfs.Message.stage:type_name -> roamfs.Stage
-	43,  // 21: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	46,  // 22: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	47,  // 23: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	48,  // 24: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
-	49,  // 25: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	55,  // 26: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	56,  // 27: roamfs.Message.push:type_name -> roamfs.Push
-	30,  // 28: roamfs.Message.find_references:type_name -> roamfs.FindReferences
-	18,  // 29: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	40,  // 30: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
-	42,  // 31: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
-	33,  // 32: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
-	57,  // 33: roamfs.Message.recover:type_name -> roamfs.Recover
-	1,   // 34: roamfs.Reply.code:type_name -> roamfs.Code
-	51,  // 35: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	9,   // 36: roamfs.Reply.grants:type_name -> roamfs.Grant
-	25,  // 37: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	2,   // 38: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	51,  // 39: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	50,  // 40: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	58,  // 41: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
-	53,  // 42: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
-	7,   // 43: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	6,   // 44: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	59,  // 45: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	60,  // 46: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	61,  // 47: roamfs.Reply.entries:type_name -> roamfs.Entry
-	54,  // 48: roamfs.Reply.resolve:type_name -> roamfs.Resolve
-	62,  // 49: roamfs.Grant.inode:type_name -> roamfs.Inode
-	61,  // 50: roamfs.Grant.entries:type_name -> roamfs.Entry
-	63,  // 51: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
-	13,  // 52: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	22,  // 53: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
-	12,  // 54: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	22,  // 55: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
-	22,  // 56: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
-	16,  // 57: roamfs.Mutation.create:type_name -> roamfs.Create
-	19,  // 58: roamfs.Mutation.link:type_name -> roamfs.Link
-	20,  // 59: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	21,  // 60: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	64,  // 61: roamfs.Mutation.update:type_name -> roamfs.Operation
-	17,  // 62: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	14,  // 63: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
-	15,  // 64: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
-	15,  // 65: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
-	65,  // 66: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	66,  // 67: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	62,  // 68: roamfs.Create.template:type_name -> roamfs.Inode
-	67,  // 69: roamfs.Publish.seal:type_name -> roamfs.Seal
-	13,  // 70: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	62,  // 71: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	68,  // 72: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	69,  // 73: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	70,  // 74: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	61,  // 75: roamfs.Link.entry:type_name -> roamfs.Entry
-	61,  // 76: roamfs.Remove.entry:type_name -> roamfs.Entry
-	61,  // 77: roamfs.Rename.source:type_name -> roamfs.Entry
-	61,  // 78: roamfs.Rename.target:type_name -> roamfs.Entry
-	24,  // 79: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	26,  // 80: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	22,  // 81: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	22,  // 82: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	22,  // 83: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	71,  // 84: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	64,  // 85: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	71,  // 86: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	35,  // 87: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	72,  // 88: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	13,  // 89: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	12,  // 90: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	73,  // 91: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	36,  // 92: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	64,  // 93: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	22,  // 94: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	73,  // 95: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	35,  // 96: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	41,  // 97: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
-	42,  // 98: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
-	61,  // 99: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
-	45,  // 100: roamfs.Transfer.rows:type_name -> roamfs.Row
-	74,  // 101: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	61,  // 102: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	24,  // 14: roamfs.Message.node_heartbeat:type_name -> roamfs.NodeHeartbeat
+	26,  // 15: roamfs.Message.node_renewal:type_name -> roamfs.NodeRenewal
+	30,  // 16: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	32,  // 17: roamfs.Message.probe:type_name -> roamfs.Probe
+	37,  // 18: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	40,  // 19: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	57,  // 20: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	41,  // 21: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	42,  // 22: roamfs.Message.stage:type_name -> roamfs.Stage
+	46,  // 23: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	49,  // 24: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	50,  // 25: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	51,  // 26: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
+	52,  // 27: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	58,  // 28: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	59,  // 29: roamfs.Message.push:type_name -> roamfs.Push
+	33,  // 30: roamfs.Message.find_references:type_name -> roamfs.FindReferences
+	18,  // 31: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
+	43,  // 32: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
+	45,  // 33: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
+	36,  // 34: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
+	60,  // 35: roamfs.Message.recover:type_name -> roamfs.Recover
+	1,   // 36: roamfs.Reply.code:type_name -> roamfs.Code
+	54,  // 37: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	9,   // 38: roamfs.Reply.grants:type_name -> roamfs.Grant
+	28,  // 39: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	2,   // 40: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	54,  // 41: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	53,  // 42: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	61,  // 43: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	56,  // 44: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	7,   // 45: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	6,   // 46: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	62,  // 47: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	63,  // 48: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	64,  // 49: roamfs.Reply.entries:type_name -> roamfs.Entry
+	57,  // 50: roamfs.Reply.resolve:type_name -> roamfs.Resolve
+	65,  // 51: roamfs.Grant.inode:type_name -> roamfs.Inode
+	64,  // 52: roamfs.Grant.entries:type_name -> roamfs.Entry
+	66,  // 53: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
+	13,  // 54: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	22,  // 55: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
+	12,  // 56: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	22,  // 57: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
+	22,  // 58: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
+	16,  // 59: roamfs.Mutation.create:type_name -> roamfs.Create
+	19,  // 60: roamfs.Mutation.link:type_name -> roamfs.Link
+	20,  // 61: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	21,  // 62: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	67,  // 63: roamfs.Mutation.update:type_name -> roamfs.Operation
+	17,  // 64: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	14,  // 65: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
+	15,  // 66: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
+	15,  // 67: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
+	68,  // 68: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	69,  // 69: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	65,  // 70: roamfs.Create.template:type_name -> roamfs.Inode
+	70,  // 71: roamfs.Publish.seal:type_name -> roamfs.Seal
+	13,  // 72: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	65,  // 73: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	71,  // 74: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	72,  // 75: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	73,  // 76: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	64,  // 77: roamfs.Link.entry:type_name -> roamfs.Entry
+	64,  // 78: roamfs.Remove.entry:type_name -> roamfs.Entry
+	64,  // 79: roamfs.Rename.source:type_name -> roamfs.Entry
+	64,  // 80: roamfs.Rename.target:type_name -> roamfs.Entry
+	27,  // 81: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	25,  // 82: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
+	27,  // 83: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
+	29,  // 84: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	22,  // 85: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	22,  // 86: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	22,  // 87: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	74,  // 88: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	67,  // 89: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	74,  // 90: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	38,  // 91: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	75,  // 92: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	13,  // 93: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	12,  // 94: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	76,  // 95: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	39,  // 96: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	67,  // 97: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	22,  // 98: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	76,  // 99: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	38,  // 100: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	44,  // 101: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
+	45,  // 102: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
+	64,  // 103: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
+	48,  // 104: roamfs.Transfer.rows:type_name -> roamfs.Row
+	77,  // 105: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	64,  // 106: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	107, // [107:107] is the sub-list for method output_type
+	107, // [107:107] is the sub-list for method input_type
+	107, // [107:107] is the sub-list for extension type_name
+	107, // [107:107] is the sub-list for extension extendee
+	0,   // [0:107] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -5510,6 +5742,8 @@ func file_message_proto_init() {
 		(*Message_Load)(nil),
 		(*Message_WorkingSet)(nil),
 		(*Message_ReadPage)(nil),
+		(*Message_NodeHeartbeat)(nil),
+		(*Message_NodeRenewal)(nil),
 		(*Message_Recalls)(nil),
 		(*Message_Probe)(nil),
 		(*Message_AuditExtents)(nil),
@@ -5559,7 +5793,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   48,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,8 @@ type shardReplica struct {
 	// isLeader is true exactly while leader is not nil. Any goroutine may read it.
 	isLeader atomic.Bool
 	leader   *shard.Leader
+	// renewer is that of leader, or nil. Any goroutine may use it.
+	renewer atomic.Pointer[lease.Renewer]
 	// lastBacklog is the clock.Instant of the latest round that left messages. Any goroutine may read it.
 	lastBacklog atomic.Int64
 	// lastPrefetch is when the leader last got a message of priorityPrefetch.
@@ -218,6 +220,7 @@ func (replica *shardReplica) restartLeader() {
 			RelayPolicy: replica.node.relayPolicy, SelectRelayNode: func(mount uint64) uint32 { return replica.node.selectRelayNode(replica.number, mount) },
 		}, environment)
 		environment.leader = replica.leader
+		replica.renewer.Store(replica.leader.GetRenewer())
 		replica.isLeader.Store(true)
 	}
 	replica.node.announcer.setLeadership(replica.number, term, isLeader)
@@ -244,6 +247,7 @@ func (replica *shardReplica) postToLeader(function func()) {
 func (replica *shardReplica) stopLeader() {
 	if leader := replica.leader; leader != nil {
 		replica.isLeader.Store(false)
+		replica.renewer.Store(nil)
 		replica.leader = nil
 		replica.recordEndedTerm(leader)
 		leader.Stop()

@@ -51,17 +51,24 @@ func (router *router) receiveFromMount(conn *transport.Conn, payload []byte) err
 		return nil
 	}
 	router.node.metrics.mountMessages.Inc()
+	if message.GetNodeHeartbeat() != nil {
+		return router.serveNodeHeartbeat(conn, message)
+	}
 	if isRequest(message) && message.GetHeartbeat() == nil {
 		router.requestCount.Add(1)
 	}
+	router.deliverFromMount(message, len(payload))
+	return nil
+}
+
+func (router *router) deliverFromMount(message *pb.Message, byteCount int) {
 	if message.To.Node != 0 {
-		router.deliverToRelay(message, len(payload))
+		router.deliverToRelay(message, byteCount)
 	} else if replica := router.getLeadingReplica(message.To.Shard); replica != nil {
-		router.deliverMessage(replica, message, len(payload))
+		router.deliverMessage(replica, message, byteCount)
 	} else {
 		router.redirectMessage(message)
 	}
-	return nil
 }
 
 // receiveFromNode routes a message that has crossed the site's LAN hopCount times.

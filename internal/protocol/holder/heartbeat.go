@@ -1,0 +1,100 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// idleTimeout is the time without use after which a shard gets too few heartbeats to keep its leases.
+	idleTimeout = 2 * time.Minute
+	// presenceInterval is the period of the heartbeats to an idle shard. They register the mount again if the shard has
+	// taken it for dead. An orphan is first examined later than that after its last name has gone.
+	presenceInterval = 10 * time.Second
+)
+
+// heartbeatRound collects the periodic heartbeats of one tick by node.
+type heartbeatRound struct{ nodes []nodeHeartbeat }
+
+type nodeHeartbeat struct {
+	*pb.NodeHeartbeat
+	node uint32
+}
+
+func (round *heartbeatRound) addShard(node, shard uint32, usage []*pb.Usage) {
+	index, isFound := slices.BinarySearchFunc(round.nodes, node, func(heartbeat nodeHeartbeat, node uint32) int { return cmp.Compare(heartbeat.node, node) })
+	if !isFound {
+		round.nodes = slices.Insert(round.nodes, index, nodeHeartbeat{new(pb.NodeHeartbeat), node})
+	}
+	heartbeat := round.nodes[index]
+	heartbeat.Shards = append(heartbeat.Shards, shard)
+	if len(usage) > 0 {
+		heartbeat.Usage = append(heartbeat.Usage, &pb.ShardUsage{Shard: shard, Usage: usage})
+	}
+}
+
+func (session *Session) sendNodeHeartbeats(round *heartbeatRound) {
+	for _, heartbeat := range round.nodes {
+		session.env.Send(heartbeat.node, &pb.Message{
+			From: session.address, To: &pb.Address{Site: session.address.Site}, RequestId: session.lastRequestID.Add(1),
+			SentAtNs: int64(session.env.Now()), IsPeriodic: true, Body: &pb.Message_NodeHeartbeat{NodeHeartbeat: heartbeat.NodeHeartbeat},
+		})
+	}
+}
+
+func (session *Session) newHeartbeat(usage []*pb.Usage) *pb.Message {
+	return &pb.Message{
+		RequestId: session.lastRequestID.Add(1),
+		Body:      &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: usage, HasExited: session.hasExited}},
+	}
+}
+
+// AddUsage queues usage for the next heartbeat to a shard. Call it from Handler.RunMaintenance.
+func (session *Session) AddUsage(shardNumber uint32, usage *pb.Usage) {
+	shard := session.getShardByNumber(shardNumber)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.usage = append(shard.usage, usage)
+}
+
+// scheduleHeartbeatLocked adds the periodic heartbeat that is due to round, or returns it if it must go to the leader itself.
+func (shard *shard) scheduleHeartbeatLocked(current tick, round *heartbeatRound) *pb.Message {
+	switch {
+	case !current.isRenewalDue:
+		return nil
+	case shard.isActiveLocked(current.now) || len(shard.usage) > 0:
+		shard.expectAnswerLocked(current.now)
+	case shard.lastUse != 0 && current.now.Sub(max(shard.lastUse, shard.lastHeartbeat)) >= presenceInterval:
+		shard.leader = cmp.Or(shard.env.GetLeader(shard.number), shard.leader)
+	default:
+		return nil
+	}
+	usage := shard.usage
+	shard.usage, shard.lastHeartbeat = nil, current.now
+	// Only the leader's own answer shows that it is working on the requests. A relay has no connection to a node.
+	if len(shard.requests) > 0 || shard.session.address.Mount > lease.MaxMountID {
+		heartbeat := shard.session.newHeartbeat(usage)
+		heartbeat.IsPeriodic = true
+		return heartbeat
+	}
+	round.addShard(shard.leader, shard.number, usage)
+	return nil
+}
+
+func (session *Session) receiveNodeRenewal(node uint32, message *pb.Message) {
+	lease.SplitNodeRenewal(message, func(number uint32, reply *pb.Reply) {
+		shard := session.getShardByNumber(number)
+		shard.mutex.Lock()
+		// The node renews also while the goroutine of the leader is blocked, which must not postpone a refusal.
+		isNewLeader := len(shard.requests) == 0 && shard.recordAnswerLocked(node, reply.Session)
+		shard.acceptReplyLocked(node, reply)
+		shard.mutex.Unlock()
+		if isNewLeader {
+			shard.switchLeader(node)
+		}
+	})
+}
