@@ -22,6 +22,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchOpensCommand(),
 		newBenchPromisesCommand(),
 		newBenchPeakFaultsCommand(),
+		newBenchFarmCommand(),
 		newBenchPingPongCommand(),
 		newBenchPointerStormCommand(),
 		newBenchSplitOwnershipCommand(),

@@ -71,8 +71,10 @@ func (l Launcher) RunNodeKill(ctx context.Context, options ShotOptions) (*NodeKi
 	return report, nil
 }
 
-func hasBalancedNodes(status clusterStatus) bool {
-	for _, node := range status.Sites[1].Nodes {
+func hasBalancedNodes(status clusterStatus) bool { return hasBalancedSite(status, 1) }
+
+func hasBalancedSite(status clusterStatus, siteIndex int) bool {
+	for _, node := range status.Sites[siteIndex].Nodes {
 		if node.LeaderCount == 0 {
 			return false
 		}
