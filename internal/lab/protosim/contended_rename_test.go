@@ -9,8 +9,11 @@ import (
 )
 
 // A probe of the pin holders in each attempt lets competing renames pass the same checks and then abort each other.
+// The renames of a run overlap closely enough to share probes for about one seed in three. Without sharing, they do for none.
 func TestContendedDirectoryRenamesShareProbes(t *testing.T) {
-	runScenario(t, func(sim *simulation) {
+	const runCount = 40
+	sharingRunCount := 0
+	scenario := func(sim *simulation) {
 		started := newFixture(sim)
 		first := started.mounts[0]
 		var moved uint64
@@ -40,10 +43,20 @@ func TestContendedDirectoryRenamesShareProbes(t *testing.T) {
 			})
 		}
 		sim.runFor(4 * time.Second)
-		if isStopped = true; renameCount < 5 || len(probes) == 0 || len(probes) > requestCount*2/3 {
-			sim.reportViolation("%d requests made %d renames and sent %d probes, expected at least 5 renames and probes for at most two thirds of the requests",
-				requestCount, renameCount, len(probes))
+		if isStopped = true; renameCount < 5 || len(probes) == 0 {
+			sim.reportViolation("%d requests made %d renames and sent %d probes, expected at least 5 renames and a probe", requestCount, renameCount, len(probes))
+		}
+		if len(probes) <= requestCount*2/3 {
+			sharingRunCount++
 		}
 		sim.waitForSettlement()
-	})
+	}
+	for seed := *firstSeed; seed < *firstSeed+runCount; seed++ {
+		if _, err := runSimulation(seed, getTraceOutput(), scenario); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+	if sharingRunCount < 2 {
+		t.Errorf("%d of %d runs sent probes for at most two thirds of their requests, expected at least 2", sharingRunCount, runCount)
+	}
 }

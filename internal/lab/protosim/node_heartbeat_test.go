@@ -49,7 +49,7 @@ func (mount *mount) countMessages(duration time.Duration) (messageCount int) {
 	return messageCount
 }
 
-func TestMountWithoutCallsSendsOneHeartbeatPerNode(t *testing.T) {
+func TestMountWithoutCallsSendsOneHeartbeatPerNodeAndSecond(t *testing.T) {
 	runScenario(t, func(sim *simulation) {
 		sim.startCluster(topology{siteCount: 2, shardCount: 12, oneWayDelay: 20 * time.Millisecond})
 		creator := sim.startMount(1, largeCacheBytes)
@@ -58,6 +58,7 @@ func TestMountWithoutCallsSendsOneHeartbeatPerNode(t *testing.T) {
 			_, file := creator.createPopulated(fmt.Sprint("directory", index))
 			files = append(files, file)
 		}
+		sim.runFor(20 * time.Second) // The compaction of the files would recall their leases.
 		for _, site := range []uint32{1, 2} {
 			reader := sim.startMount(site, largeCacheBytes)
 			readFiles := func() {
@@ -67,11 +68,12 @@ func TestMountWithoutCallsSendsOneHeartbeatPerNode(t *testing.T) {
 			}
 			const roundCount = 40
 			requireGrouping := func(phase string) {
-				if actual, limit := reader.countMessages(roundCount*lease.RenewalInterval), 2*nodesPerSite*(roundCount+2); actual > limit {
+				if actual, limit := reader.countMessages(roundCount*lease.RenewalInterval), 2*nodesPerSite*(roundCount/2+1); actual > limit {
 					sim.reportViolation("%s, a mount at site %d exchanged %d messages in %d rounds, expected at most %d", phase, site, actual, roundCount, limit)
 				}
 			}
 			reader.runTask(readFiles)
+			sim.runFor(lease.Duration)
 			requireGrouping("with leases")
 			reader.checkDuration("the reads under the renewed leases", time.Microsecond, readFiles)
 

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -26,8 +27,9 @@ import (
 
 const (
 	refusalLogsPerSecond = 10
-	// heartbeatDelay lets the heartbeats to one node, of all shards and sessions, share packets.
-	heartbeatDelay = 20 * time.Millisecond
+	// A periodic heartbeat waits for the next multiple of heartbeatAlignment on the wall clock. Those of all mounts then reach a node
+	// in bursts, which share its wake-ups and find their code and data in its caches. A wrong clock costs only CPU time.
+	heartbeatAlignment = 50 * time.Millisecond
 	// laneHeartbeat carries the periodic heartbeats and copies of probes. Behind the replies to a busy
 	// client, they would wait long enough to get it refused and fenced. It is above the lanes of package extent.
 	laneHeartbeat transport.Lane = 255
@@ -149,7 +151,7 @@ func (connection *Connection) sendMessage(node uint32, message *pb.Message) {
 	}
 	lane, maxDelay := transport.LaneControl, time.Duration(0)
 	if message.IsPeriodic {
-		lane, maxDelay = laneHeartbeat, heartbeatDelay
+		lane, maxDelay = laneHeartbeat, heartbeatAlignment-time.Duration(clock.GetWallTime().UnixNano())%heartbeatAlignment
 	}
 	connection.getPeer(node, lane).SendDeferred(transport.ServiceShard, transport.NewPayload(connection.encodeWithFormat(message)), maxDelay)
 }

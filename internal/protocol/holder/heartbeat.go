@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -37,6 +38,25 @@ func (round *heartbeatRound) addShard(node, shard uint32, usage []*pb.Usage) {
 	}
 }
 
+// isRoundSkipped halves the heartbeats of a mount that has used no lease for lease.Duration. Nothing below it then
+// relies on one, and its next call still finds at least half of each lease left.
+func (session *Session) isRoundSkipped(now clock.Instant) bool {
+	session.hasSkippedRound = !session.hasSkippedRound && session.isUnused(now)
+	return session.hasSkippedRound
+}
+
+func (session *Session) isUnused(now clock.Instant) bool {
+	for shard := range session.iterateShards {
+		shard.mutex.Lock()
+		isUsed := now.Sub(shard.lastUse) < lease.Duration || len(shard.requests) > 0 || shard.silentSince != 0
+		shard.mutex.Unlock()
+		if isUsed {
+			return false
+		}
+	}
+	return true
+}
+
 func (session *Session) sendNodeHeartbeats(round *heartbeatRound) {
 	for _, heartbeat := range round.nodes {
 		session.env.Send(heartbeat.node, &pb.Message{
@@ -64,7 +84,7 @@ func (session *Session) AddUsage(shardNumber uint32, usage *pb.Usage) {
 // scheduleHeartbeatLocked adds the periodic heartbeat that is due to round, or returns it if it must go to the leader itself.
 func (shard *shard) scheduleHeartbeatLocked(current tick, round *heartbeatRound) *pb.Message {
 	switch {
-	case !current.isRenewalDue:
+	case !current.isRenewalDue || current.isRoundSkipped:
 		return nil
 	case shard.isActiveLocked(current.now) || len(shard.usage) > 0:
 		shard.expectAnswerLocked(current.now)

@@ -68,6 +68,7 @@ type Session struct {
 	// isPolling is true while the timers run at pollInterval.
 	isPolling             atomic.Bool
 	lastTick, nextRenewal clock.Instant
+	hasSkippedRound       bool
 	// isClosed is set at the start of Close, and isStopped at its end.
 	isClosed, isStopped atomic.Bool
 	hasExited           bool

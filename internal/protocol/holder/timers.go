@@ -28,6 +28,8 @@ type tick struct {
 	// pause is how long this process did not run since the previous tick. It is no leader's silence.
 	pause        time.Duration
 	isRenewalDue bool
+	// isRoundSkipped omits the periodic heartbeats to the leaders although isRenewalDue is set.
+	isRoundSkipped bool
 }
 
 func (session *Session) startPolling() {
@@ -53,6 +55,7 @@ func (session *Session) RunTimers() {
 	}
 	if current.isRenewalDue = current.now >= session.nextRenewal; current.isRenewalDue {
 		session.nextRenewal = current.now.Add(lease.RenewalInterval)
+		current.isRoundSkipped = session.isRoundSkipped(current.now)
 	}
 	session.lastTick = current.now
 	session.runTick(current)

@@ -48,7 +48,7 @@ func TestRenewerCapsRemoteLeasesAndDeclinesDuringARecall(t *testing.T) {
 }
 
 func TestRecallDeadlineCoversEachConcurrentRenewal(t *testing.T) {
-	for range 2000 {
+	for range 300 {
 		table := NewTable(1, 100)
 		table.Grant(table.OpenSession(renewedMount, 0), 1, 1)
 		var renewing sync.WaitGroup

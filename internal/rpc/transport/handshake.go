@@ -67,6 +67,9 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	if identity.Role == pki.RoleMount {
 		conn.liveness.timeoutTicks = mountSilenceTicks
 	}
+	if conn.liveness.ackDelayTicks = ackDelayTicks; endpoint.GetIdentity().Role == pki.RoleMount {
+		conn.liveness.ackDelayTicks = mountAckDelayTicks
+	}
 	return conn, nil
 }
 

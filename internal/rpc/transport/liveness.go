@@ -21,6 +21,8 @@ const (
 	// mountSilenceTicks replaces it at a node's end of a mount's connection, where closing only frees memory. A busy
 	// mount would get no probe and no reply until it has reconnected.
 	mountSilenceTicks = 300
+	// mountAckDelayTicks replaces ackDelayTicks at the mount's end, so that its next heartbeat acknowledges a renewal.
+	mountAckDelayTicks = mountSilenceTicks / 6
 	// callPingTicks and idlePingTicks are the silence after which a connection with and without
 	// outgoing calls sends a ping.
 	callPingTicks = 2
@@ -42,6 +44,7 @@ type liveness struct {
 
 	// These belong to the monitor goroutine.
 	timeoutTicks    int
+	ackDelayTicks   int32
 	unansweredTicks int
 	quietTicks      int
 }
@@ -119,7 +122,7 @@ func (conn *Conn) checkLiveness() {
 		conn.closeWithCause(pki.ErrRevoked)
 	case l.unansweredTicks >= timeoutTicks:
 		conn.closeWithCause(ErrPeerSilent)
-	case (isReadSuspended || l.isAnswerOwed.Load()) && l.owedTicks.Add(1) == ackDelayTicks:
+	case (isReadSuspended || l.isAnswerOwed.Load()) && l.owedTicks.Add(1) == l.ackDelayTicks:
 		conn.sendSignal(kindAck, 0)
 	case l.isAnswerExpected.Load():
 	case l.quietTicks >= idlePingTicks || (l.quietTicks >= callPingTicks && conn.caller.hasCalls()):
