@@ -134,7 +134,7 @@ func (load *workload) loadRandomFragments(mount *mount) {
 	_, err := mount.session.Load(context.Background(), request, pb.Class_CLASS_PREFETCH)
 	mount.checkReply(ids[0], request, startTime, new(pb.Reply), err)
 	if fragment.IsDirectory(ids[0]) {
-		set := &pb.StoredWorkingSet{Name: []byte(drawElement(load.sim, workloadNames)), Content: make([]byte, load.sim.random.IntN(2))}
+		set := &pb.StoredWorkingSet{Name: []byte(drawElement(load.sim, workloadNames)), Content: make([]byte, load.sim.random.IntN(2)), AcceptsOutdated: len(ids)%2 == 0}
 		mount.callShard(&pb.Message{Fragment: ids[0], Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_WorkingSet{WorkingSet: set}})
 	}
 }

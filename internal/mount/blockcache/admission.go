@@ -3,8 +3,6 @@ package blockcache
 import (
 	"hash/maphash"
 	"sync/atomic"
-
-	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 // streamHistory is a direct-mapped table of the hashes of the runs that long streams have fetched.
@@ -20,7 +18,7 @@ func newStreamHistory(cacheBytes int) streamHistory {
 
 // recordRun reports whether the history already had streamed.
 func (history streamHistory) recordRun(streamed *run) (isRepeated bool) {
-	hash := maphash.Comparable(history.seed, blockKey{fragment.GetExtentID(streamed.extent), streamed.offset / blockLength})
+	hash := maphash.Comparable(history.seed, makeBlockKey(streamed.extent, streamed.offset/blockLength))
 	return history.hashes[hash%uint64(len(history.hashes))].Swap(hash) == hash
 }
 

@@ -1,7 +1,7 @@
 // Package blockcache is a mount's bounded cache of extent bytes.
 //
 // Extents are immutable, so the cache needs no invalidation. Its unit is a run: consecutive blocks
-// of one extent that one request fetched.
+// of one extent that one request fetched. An excerpt, a few short ranges of an extent, is cached as an extent of its own.
 //
 // Invariants:
 //   - A block is in at most one run, from the start of its fetch, so concurrent misses are coalesced.
@@ -37,6 +37,7 @@ const (
 // Source reads extents. *extent.Client implements it.
 type Source interface {
 	ReadRange(ctx context.Context, file uint64, extent *pb.Extent, offset uint32, length int, class pb.Class, consume func(position int, data []byte)) error
+	ReadExcerpt(ctx context.Context, file uint64, excerpt *pb.ExtentExcerpt, class pb.Class, consume func(data []byte)) error
 }
 
 // Cache is safe for concurrent use.
@@ -55,15 +56,29 @@ type Cache struct {
 	// queue has each run of runs once, oldest first.
 	queue     list.List
 	usedBytes int
+	excerpts  excerptIndex
 }
 
+// blockKey has the extent's length, so that no read joins a fetch for which a working set has named a wrong one.
 type blockKey struct {
-	extent fragment.ExtentID
-	block  uint32
+	extent        fragment.ExtentID
+	length, block uint32
+}
+
+func makeBlockKey(extent *pb.Extent, index uint32) blockKey {
+	return blockKey{fragment.GetExtentID(extent), extent.Length, index}
+}
+
+// origin is where the bytes of a run come from. With excerpt, extent is derived from that, and has only one run.
+type origin struct {
+	extent  *pb.Extent
+	excerpt *pb.ExtentExcerpt
 }
 
 type run struct {
-	extent *pb.Extent
+	origin
+	// class is that of the fetch.
+	class pb.Class
 	// The run has the extent's bytes [offset, end). offset is a multiple of blockLength.
 	offset, end uint32
 	pool        *framePool
@@ -85,7 +100,7 @@ type run struct {
 func New(background context.Context, source Source, maxBytes int) *Cache {
 	return &Cache{
 		source: source, background: background, maxBytes: maxBytes, runs: map[blockKey]*run{},
-		frames: newFramePool(maxBytes / readAheadDivisor), history: newStreamHistory(maxBytes),
+		frames: newFramePool(maxBytes / readAheadDivisor), history: newStreamHistory(maxBytes), excerpts: excerptIndex{maxCount: maxBytes/bytesPerIndexedExcerpt + 1},
 		readAheadBytes: semaphore.NewWeighted(int64(maxBytes / readAheadDivisor)),
 	}
 }
@@ -102,29 +117,58 @@ func (cached *run) dropReference() {
 	}
 }
 
+// isUsableFor reports whether the run exists, and has been fetched or is being fetched with the priority of class.
+func (cached *run) isUsableFor(class pb.Class) bool {
+	return cached != nil && cached.class <= class || cached.isFetched()
+}
+
+// isFetched reports whether the run exists and its fetch has ended.
+func (cached *run) isFetched() bool {
+	if cached == nil {
+		return false
+	}
+	select {
+	case <-cached.done:
+		return true
+	default:
+		return false
+	}
+}
+
 // acquireRun returns a reference to the run that has the byte at offset. If isNew is set, the run
 // reaches toward end, and the caller must pass it to fetchRun.
-func (cache *Cache) acquireRun(extent *pb.Extent, offset, end uint32) (cached *run, isNew bool) {
-	key := blockKey{fragment.GetExtentID(extent), offset / blockLength}
+//
+// A run whose fetch has a lower priority than class is replaced by one for the same bytes. The site joins both
+// fetches and raises the priority of the transfer, and the new one has the timeouts of its class.
+func (cache *Cache) acquireRun(from origin, offset, end uint32, class pb.Class) (cached *run, isNew bool) {
+	key := makeBlockKey(from.extent, offset/blockLength)
 	cache.mutex.RLock()
-	if cached = cache.runs[key]; cached != nil {
+	cached = cache.runs[key]
+	isUsable := cached.isUsableFor(class)
+	if isUsable {
 		cached.referenceCount.Add(1)
 	}
 	cache.mutex.RUnlock()
-	if cached != nil {
+	if isUsable {
 		return cached, false
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cached = cache.runs[key]; cached != nil {
+	switch cached = cache.runs[key]; {
+	case cached.isUsableFor(class):
 		cached.referenceCount.Add(1)
 		return cached, false
+	case cached != nil:
+		key.block, end = cached.offset/blockLength, cached.end
+		cache.removeRunLocked(cached)
+	case from.excerpt != nil:
+		key.block, end = 0, from.extent.Length
 	}
-	return cache.insertRunLocked(extent, key, end), true
+	return cache.insertRunLocked(from, key, end, class), true
 }
 
-func (cache *Cache) insertRunLocked(extent *pb.Extent, key blockKey, end uint32) *run {
-	added := &run{extent: extent, offset: key.block * blockLength, pool: cache.frames, done: make(chan struct{})}
+func (cache *Cache) insertRunLocked(from origin, key blockKey, end uint32, class pb.Class) *run {
+	added := &run{origin: from, class: class, offset: key.block * blockLength, pool: cache.frames, done: make(chan struct{})}
 	added.referenceCount.Store(3) // The cache, the fetch and the caller.
 	for {
 		cache.runs[key] = added
@@ -132,7 +176,7 @@ func (cache *Cache) insertRunLocked(extent *pb.Extent, key blockKey, end uint32)
 			break
 		}
 	}
-	added.end = min(key.block*blockLength, extent.Length)
+	added.end = min(key.block*blockLength, from.extent.Length)
 	added.element = cache.queue.PushBack(added)
 	cache.usedBytes += added.getUsedBytes()
 	for cache.usedBytes > cache.maxBytes {
@@ -157,7 +201,7 @@ func (cache *Cache) removeRunLocked(cached *run) {
 		return
 	}
 	for offset := cached.offset; offset < cached.end; offset += blockLength {
-		delete(cache.runs, blockKey{fragment.GetExtentID(cached.extent), offset / blockLength})
+		delete(cache.runs, makeBlockKey(cached.extent, offset/blockLength))
 	}
 	cache.queue.Remove(cached.element)
 	cached.element = nil
@@ -172,8 +216,12 @@ func (cached *run) storeBytes(position int, data []byte) {
 }
 
 func (cache *Cache) fetchRun(file uint64, added *run) {
-	if added.frames, added.err = cache.frames.allocateFrames(added.getLength()); added.err == nil {
-		added.err = cache.source.ReadRange(cache.background, file, added.extent, added.offset, added.getLength(), pb.Class_CLASS_DEMAND, added.storeBytes)
+	switch added.frames, added.err = cache.frames.allocateFrames(added.getLength()); {
+	case added.err != nil:
+	case added.excerpt != nil:
+		added.err = cache.source.ReadExcerpt(cache.background, file, added.excerpt, added.class, func(data []byte) { added.storeBytes(0, data) })
+	default:
+		added.err = cache.source.ReadRange(cache.background, file, added.extent, added.offset, added.getLength(), added.class, added.storeBytes)
 	}
 	if added.err != nil {
 		cache.removeRun(added)

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
@@ -44,6 +45,19 @@ func (source *testSource) ReadRange(_ context.Context, _ uint64, read *pb.Extent
 	consume(length/3, data[length/3:])
 	consume(0, data[:length/3])
 	source.readBytes.Add(int64(length))
+	return nil
+}
+
+func (source *testSource) ReadExcerpt(ctx context.Context, file uint64, excerpt *pb.ExtentExcerpt, class pb.Class, consume func([]byte)) error {
+	var content []byte
+	for start, end := range block.IterateRanges(excerpt.Bounds) {
+		part := make([]byte, end-start)
+		if err := source.ReadRange(ctx, file, excerpt.Source, start, len(part), class, func(position int, data []byte) { copy(part[position:], data) }); err != nil {
+			return err
+		}
+		content = append(content, part...)
+	}
+	consume(content)
 	return nil
 }
 

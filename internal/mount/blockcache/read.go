@@ -18,7 +18,7 @@ const maxBatchRuns = 32
 type piece struct {
 	source *run
 	isNew  bool
-	// The piece has length bytes, at offset in the extent and at position in the read's output.
+	// The piece has length bytes, at offset in the run's extent and at position in the read's output.
 	offset           uint32
 	position, length int
 }
@@ -39,9 +39,10 @@ func (cache *Cache) Read(ctx context.Context, file uint64, slices []*pb.Slice, o
 		}
 		position := int(slice.FileOffset - outputOffset)
 		for offset, end := slice.ExtentOffset, slice.ExtentOffset+slice.Length; offset < end && err == nil; {
-			source, isNew := cache.acquireRun(slice.Extent, offset, end)
-			length := min(source.end, end) - offset
-			pieces = append(pieces, piece{source, isNew, offset, position, int(length)})
+			from, fromOffset, fromEnd := cache.selectOrigin(slice.Extent, offset, end)
+			source, isNew := cache.acquireRun(from, fromOffset, fromEnd, pb.Class_CLASS_DEMAND)
+			length := min(source.end, fromEnd) - fromOffset
+			pieces = append(pieces, piece{source, isNew, fromOffset, position, int(length)})
 			offset, position = offset+length, position+int(length)
 			if batchBytes += source.getLength(); len(pieces) == maxBatchRuns || batchBytes >= cache.maxBytes {
 				err, pieces = cache.deliverPieces(ctx, file, pieces, output, vector, &isMiss), pieces[:0]

@@ -1,6 +1,10 @@
 package blockcache
 
-import "github.com/guhl-pictures/roamfs/internal/rpc/pb"
+import (
+	"sync"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
 
 // maxRunLength is the most that one request fetches.
 const maxRunLength = maxRunBlocks * blockLength
@@ -10,8 +14,11 @@ const maxRunLength = maxRunBlocks * blockLength
 func (cache *Cache) ReadAhead(file uint64, slices []*pb.Slice, isLongStream bool) {
 	for _, slice := range slices {
 		end := min(slice.ExtentOffset+slice.Length, slice.Extent.Length)
+		if slice.Length < minExcerptReadAhead && cache.hasExcerpt(slice.Extent, slice.ExtentOffset) {
+			continue
+		}
 		for offset := slice.ExtentOffset; offset < end && cache.readAheadBytes.TryAcquire(maxRunLength); {
-			source, isNew := cache.acquireRun(slice.Extent, offset, end)
+			source, isNew := cache.acquireRun(origin{extent: slice.Extent}, offset, end, pb.Class_CLASS_DEMAND)
 			offset = source.end
 			source.dropReference()
 			if !isNew {
@@ -28,13 +35,21 @@ func (cache *Cache) ReadAhead(file uint64, slices []*pb.Slice, isLongStream bool
 }
 
 // Load fetches the blocks of slice that are neither cached nor on their way. The read that needs them reports a failure.
-func (cache *Cache) Load(file uint64, slice *pb.Slice) {
-	end := min(slice.ExtentOffset+slice.Length, slice.Extent.Length)
-	for offset := slice.ExtentOffset; offset < end; {
-		source, isNew := cache.acquireRun(slice.Extent, offset, end)
+func (cache *Cache) Load(file uint64, slice *pb.Slice, class pb.Class) {
+	cache.loadRuns(file, origin{extent: slice.Extent}, slice.ExtentOffset, min(slice.ExtentOffset+slice.Length, slice.Extent.Length), class)
+}
+
+func (cache *Cache) loadRuns(file uint64, from origin, offset, end uint32, class pb.Class) {
+	var fetches sync.WaitGroup
+	for offset < end {
+		source, isNew := cache.acquireRun(from, offset, end, class)
 		offset = source.end
-		if source.dropReference(); isNew {
+		switch source.dropReference(); {
+		case isNew && offset < end:
+			fetches.Go(func() { cache.fetchRun(file, source) })
+		case isNew:
 			cache.fetchRun(file, source)
 		}
 	}
+	fetches.Wait()
 }

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
-	"github.com/guhl-pictures/roamfs/internal/protocol/workingset"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -187,8 +187,8 @@ func (sim *model) startLoad(load *pb.Load, class pb.Class, finish func()) (start
 // startBlocks returns the transfers that bring ranges of file, and the size of the new ones.
 func (sim *model) startBlocks(file *pb.Inode, ranges []Range, class pb.Class) (transfers []*transfer, byteCount int) {
 	for _, part := range ranges {
-		for offset := part.Start &^ (workingset.BlockLength - 1); offset < min(part.End, file.Size); offset += workingset.BlockLength {
-			id, length := blockID{file.Id, offset}, int(min(workingset.BlockLength, file.Size-offset))
+		for offset := part.Start &^ (block.Size - 1); offset < min(part.End, file.Size); offset += block.Size {
+			id, length := blockID{file.Id, offset}, int(min(block.Size, file.Size-offset))
 			if sim.blocks[id] == nil {
 				sim.blocks[id], byteCount = sim.startTransfer(class, length, func() {}), byteCount+length
 			}

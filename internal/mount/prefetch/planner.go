@@ -159,13 +159,13 @@ func (plan *planner) observeAccess(access *Access) {
 	var stalled *account
 	if access.MissedAt != 0 && !isPredicted {
 		// What the site has cached of another one arrives in much less than a round trip.
-		if stalled = plan.getAccount(access.MissedSite); access.time.Sub(access.MissedAt) < stalled.roundTrip/2 {
-			stalled = plan.accounts[plan.site]
-		} else if stalled.isWAN {
-			plan.lastStalledSite = access.MissedSite
+		if stalled = plan.accounts[plan.site]; plan.isWANStall(access) {
+			stalled, plan.lastStalledSite = plan.getAccount(access.MissedSite), access.MissedSite
 			plan.checkEvidence(access, stalled.roundTrip)
 		}
-		stalled.recordStall(access.MissedAt, access.time)
+		if !stalled.isWAN || !plan.forgiveStall() {
+			stalled.recordStall(access.MissedAt, access.time)
+		}
 	}
 	inode := access.Inode
 	switch {

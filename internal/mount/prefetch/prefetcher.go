@@ -84,7 +84,7 @@ func (prefetcher *Prefetcher) isRepetition(access *Access) bool {
 		key[0] = access.Inode.Id
 	}
 	if access.Kind == KindRead {
-		key[2], key[3] = access.Offset/workingset.BlockLength, (access.Offset+uint64(access.Length))/workingset.BlockLength
+		key[2], key[3] = access.Offset/workingset.PageLength, (access.Offset+uint64(access.Length))/workingset.PageLength
 	}
 	hash := maphash.Comparable(prefetcher.seed, key)
 	slot := &prefetcher.recent[hash%uint64(len(prefetcher.recent))]
@@ -180,7 +180,7 @@ func (prefetcher *Prefetcher) runRequest(next *request) {
 	case next.load != nil:
 		next.wanBytes = source.LoadFragments(ctx, next.load, next.class)
 	case next.file != nil:
-		next.wanBytes = source.LoadRanges(ctx, next.file, next.ranges, next.class, next.isForMount)
+		next.wanBytes = source.LoadRanges(ctx, RangeLoad{next.file, next.ranges, next.isForMount, next.isExact}, next.class)
 	default:
 		next.answer, next.err = source.CallWorkingSet(ctx, next.directory, next.workingSet)
 	}

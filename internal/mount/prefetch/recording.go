@@ -177,8 +177,11 @@ func (plan *planner) recordFile(recorded *recording, access *Access, isAfterPaus
 	}
 	if access.Kind == KindRead && len(inode.Slices) > 0 {
 		previousCount := len(recorded.set.Accesses)
-		for unitIndex, blocks := range workingset.IterateUnits(access.Offset, access.Length) {
-			recorded.set.AddBlocks(member, unitIndex, blocks)
+		for unitIndex, pages := range workingset.IterateUnits(access.Offset, access.Length) {
+			recorded.set.AddPages(member, unitIndex, pages)
+		}
+		if member.Slices = nil; len(inode.Slices) <= workingset.MaxSliceCount {
+			member.Slices = inode.Slices
 		}
 		// Read-ahead serves a sequential reader without a set.
 		if len(recorded.set.Accesses) > previousCount && !access.IsSequential {
@@ -265,6 +268,7 @@ func (plan *planner) askForSet(key setKey, isFirst bool) {
 			plan.startReplay(found, set)
 		}
 	})
+	asked.workingSet.AcceptsOutdated = true
 	if isFirst && plan.awaitedAsk == nil {
 		plan.awaitedAsk, asked.callbacks = asked, append(asked.callbacks, func(float64) { plan.awaitedAsk = nil })
 	}

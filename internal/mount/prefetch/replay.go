@@ -1,7 +1,6 @@
 package prefetch
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -23,6 +22,14 @@ const (
 	maxReplayCount = 8
 	// minRewindInterval separates the first two rewinds of a replay, and doubles with each further one.
 	minRewindInterval = 250 * time.Millisecond
+	// The first forgivenStallCount stalls that a replay has not predicted earn no credit. A scene has changed a little since
+	// its recording, and one stall's guesses would take as much of the link as the replay.
+	forgivenStallCount = 2
+	// A replay fetches whole blocks once the applications have stalled on other pages of maxInexactCount units that it has
+	// fetched. They read other tiles than the recorded ones, and those are often adjacent.
+	maxInexactCount = 4
+	// The first minExactIndex accesses get whole blocks. An application makes them before the set has arrived, and so asks its site for those.
+	minExactIndex = 128
 )
 
 // setKey is where a working set is stored.
@@ -38,6 +45,8 @@ type replay struct {
 	// members is indexed by the current ID.
 	members map[uint64]*replayedMember
 	states  map[*workingset.Member]*replayedMember
+	// byName has the files, which a save may have replaced.
+	byName map[setKey]*replayedMember
 	// isUsed has an element for each access of the set. Those below cursor have been admitted.
 	isUsed []bool
 	cursor int
@@ -45,7 +54,7 @@ type replay struct {
 	unusedBytes int64
 	useCount    int
 	lastUse     clock.Instant
-	// waiting has the admitted accesses to blocks that have not been requested, in order.
+	// waiting has the admitted accesses to pages that have not been requested, in order.
 	waiting []int
 	// mountBytes has been requested for the mount's memory and has not been used.
 	mountBytes int64
@@ -55,6 +64,13 @@ type replay struct {
 	// rewoundAt is the time of the last of rewindCount rewinds.
 	rewoundAt   clock.Instant
 	rewindCount int
+	// isLocated has, for each access, whether it was requested with the recorded slices before the inode had arrived.
+	isLocated []bool
+	// loadCount is the number of members in flight.
+	loadCount int
+	// forgivenCount counts up to forgivenStallCount. inexact has the indices of up to maxInexactCount accesses.
+	forgivenCount int
+	inexact       []int
 }
 
 type replayedMember struct {
@@ -66,10 +82,10 @@ type replayedMember struct {
 }
 
 func getAccessCost(access workingset.Access) int64 {
-	if access.Blocks == 0 {
+	if access.IsMember() {
 		return fileCost + int64(access.Member.InlineLength)
 	}
-	return int64(bits.OnesCount16(access.Blocks)) * workingset.BlockLength
+	return access.Pages.GetByteCount()
 }
 
 func (plan *planner) findReplay(key setKey) *replay {
@@ -88,11 +104,15 @@ func (plan *planner) startReplay(key setKey, set *workingset.Set) {
 	started := &replay{
 		key: key, set: set, members: map[uint64]*replayedMember{}, states: map[*workingset.Member]*replayedMember{},
 		isUsed: make([]bool, count), isInMount: make([]bool, count), finishedAt: make([]clock.Instant, count), lastUse: plan.now,
+		byName: map[setKey]*replayedMember{}, isLocated: make([]bool, count),
 	}
 	for _, access := range set.Accesses[:count] {
-		if member := access.Member; access.Blocks == 0 {
+		if member := access.Member; access.IsMember() {
 			state := &replayedMember{Member: member, site: fragment.GetHome(member.ID)}
 			started.members[member.ID], started.states[member] = state, state
+			if member.Name != "" {
+				started.byName[setKey{member.Parent, member.Name}] = state
+			}
 		}
 	}
 	plan.replays = append(plan.replays[max(len(plan.replays)+1-maxReplayCount, 0):], started)
@@ -100,21 +120,28 @@ func (plan *planner) startReplay(key setKey, set *workingset.Set) {
 	plan.clearCredit() // The stalls so far were on the way to this set.
 }
 
+// findMember returns the member that access has used, or nil.
+func (running *replay) findMember(access *Access) *replayedMember {
+	if access.Inode == nil {
+		return running.members[access.Directory]
+	}
+	if member := running.members[access.Inode.Id]; member != nil || len(access.Inode.Links) == 0 {
+		return member
+	}
+	return running.byName[setKey{access.Inode.Links[0].Directory, string(access.Inode.Links[0].Name)}]
+}
+
 // observeReplays reports whether a running replay has predicted access.
 func (plan *planner) observeReplays(access *Access) (isPredicted bool) {
-	id := access.Directory
-	if access.Inode != nil {
-		id = access.Inode.Id
-	}
 	for _, running := range plan.replays {
-		member := running.members[id]
+		member := running.findMember(access)
 		if member == nil {
 			continue
 		}
-		isCovered := plan.markUsed(running, member, access, 0, 0)
+		isCovered := plan.markUsed(running, member, access, 0, workingset.Pages{})
 		if access.Kind == KindRead && len(access.Inode.Slices) > 0 {
-			for unitIndex, blocks := range workingset.IterateUnits(access.Offset, access.Length) {
-				isCovered = plan.markUsed(running, member, access, unitIndex, blocks) && isCovered
+			for unitIndex, pages := range workingset.IterateUnits(access.Offset, access.Length) {
+				isCovered = plan.markUsed(running, member, access, unitIndex, pages) && isCovered
 			}
 		}
 		isPredicted = isPredicted || isCovered
@@ -122,9 +149,35 @@ func (plan *planner) observeReplays(access *Access) (isPredicted bool) {
 	return isPredicted
 }
 
-// markUsed reports whether the set has the blocks of member or, without blocks, member itself.
-func (plan *planner) markUsed(running *replay, member *replayedMember, used *Access, unitIndex uint64, blocks uint16) bool {
-	index, found := running.set.FindAccess(member.Member, unitIndex, blocks)
+// forgiveStall reports whether a stall on the WAN that no replay has predicted is one of the first of a replay in use.
+func (plan *planner) forgiveStall() bool {
+	for _, running := range plan.replays {
+		if running.forgivenCount < forgivenStallCount && running.useCount > 0 && plan.now.Sub(running.lastUse) < activeTimeout {
+			running.forgivenCount++
+			return true
+		}
+	}
+	return false
+}
+
+// isReplayed reports whether a replay knows which pages of the file id are read, so that the others need no guess.
+func (plan *planner) isReplayed(id uint64) bool {
+	return slices.ContainsFunc(plan.replays, func(running *replay) bool { return running.isExact() && running.members[id] != nil })
+}
+
+func (running *replay) isExact() bool { return len(running.inexact) < maxInexactCount }
+
+func (plan *planner) isWANStall(access *Access) bool {
+	if access.MissedAt == 0 {
+		return false
+	}
+	budget := plan.getAccount(access.MissedSite)
+	return budget.isWAN && access.time.Sub(access.MissedAt) >= budget.roundTrip/2
+}
+
+// markUsed reports whether the set has the pages of member or, without pages, member itself.
+func (plan *planner) markUsed(running *replay, member *replayedMember, used *Access, unitIndex uint64, pages workingset.Pages) bool {
+	index, found := running.set.FindAccess(member.Member, unitIndex, pages)
 	if !found || index >= len(running.isUsed) {
 		return false
 	}
@@ -139,15 +192,20 @@ func (plan *planner) markUsed(running *replay, member *replayedMember, used *Acc
 			running.mountBytes -= getAccessCost(access)
 		}
 	}
-	isCovered := blocks&^access.Blocks == 0
-	// A read of extents misses their blocks, not the member. Blocks that were copied only to the site cost a short miss.
-	isMissed := used.MissedAt != 0 && (blocks != 0) == (used.Kind == KindRead && len(used.Inode.Slices) > 0)
-	if finishedAt := running.finishedAt[index]; isCovered && isMissed && finishedAt != 0 && finishedAt <= used.MissedAt {
-		if budget := plan.getAccount(used.MissedSite); blocks == 0 || budget.isWAN && used.time.Sub(used.MissedAt) >= budget.roundTrip/2 {
-			running.rewindCursor(plan.now)
+	if !access.Pages.Contains(pages) {
+		if running.isExact() && plan.isWANStall(used) && !slices.Contains(running.inexact, index) {
+			if running.inexact = append(running.inexact, index); !running.isExact() {
+				running.rewindCursor(plan.now)
+			}
 		}
+		return false
 	}
-	return isCovered
+	// A read of extents misses their pages, not the member. Pages that were copied only to the site cost a short miss.
+	isMissed := used.MissedAt != 0 && access.IsMember() != (used.Kind == KindRead && len(used.Inode.Slices) > 0)
+	if finishedAt := running.finishedAt[index]; isMissed && finishedAt != 0 && finishedAt <= used.MissedAt && (access.IsMember() || plan.isWANStall(used)) {
+		running.rewindCursor(plan.now)
+	}
+	return true
 }
 
 // rewindCursor admits the set again, after an application has missed what had been requested. A failed request or a
@@ -159,6 +217,7 @@ func (running *replay) rewindCursor(now clock.Instant) {
 	running.rewoundAt, running.rewindCount = now, running.rewindCount+1
 	running.cursor, running.unusedBytes, running.mountBytes, running.waiting = 0, 0, 0, nil
 	clear(running.isInMount)
+	clear(running.isLocated)
 	clear(running.finishedAt)
 	for _, member := range running.states {
 		member.isLoaded = false
@@ -170,13 +229,13 @@ func (plan *planner) planReplays() {
 	for _, running := range slices.Backward(plan.replays) {
 		if plan.now.Sub(running.lastUse) < replayPause && !plan.isPaused() {
 			plan.admitAccesses(running)
-			running.waiting = slices.DeleteFunc(running.waiting, func(index int) bool { return plan.requestBlocks(running, index) })
+			running.waiting = slices.DeleteFunc(running.waiting, func(index int) bool { return plan.requestPages(running, index) })
 		}
 	}
 }
 
 // admitAccesses advances the cursor as far as the lead allows. The members do not wait for the window, because
-// the requests for their blocks depend on them.
+// the requests for their pages depend on them.
 func (plan *planner) admitAccesses(running *replay) {
 	step := int64(minLeadStep)
 	for _, budget := range plan.accounts {
@@ -190,7 +249,7 @@ func (plan *planner) admitAccesses(running *replay) {
 		if !running.isUsed[running.cursor] {
 			running.unusedBytes += getAccessCost(access)
 		}
-		if access.Blocks == 0 {
+		if access.IsMember() {
 			plan.loadMember(running, running.cursor)
 		} else if !running.isUsed[running.cursor] || running.rewindCount == 0 {
 			running.waiting = append(running.waiting, running.cursor)
@@ -226,43 +285,59 @@ func (plan *planner) loadMember(running *replay, index int) {
 	if member.InlineLength > 0 || fragment.IsDirectory(member.ID) {
 		options.maxContent = fragment.MaxInlineLength
 	}
+	running.loadCount++
 	plan.loadFragment(member.ID, options, fileCost+int64(member.InlineLength), func(float64) {
+		running.loadCount--
 		refreshMember()
 		finishLoad()
 	})
 }
 
-// requestBlocks reports whether the access at index needs nothing more.
-func (plan *planner) requestBlocks(running *replay, index int) bool {
-	access := running.set.Accesses[index]
-	member := running.states[access.Member]
-	if !member.isLoaded {
+// requestPages reports whether the access at index needs nothing more.
+func (plan *planner) requestPages(running *replay, index int) bool {
+	member := running.states[running.set.Accesses[index].Member]
+	switch {
+	case !member.isLoaded && len(member.Slices) > 0 && !running.isLocated[index]:
+		// Extents are immutable, so outdated slices cost only their bytes.
+		last := member.Slices[len(member.Slices)-1]
+		running.isLocated[index] = plan.requestAccess(running, index, &pb.Inode{Id: member.ID, Slices: member.Slices, Size: fragment.GetSliceEnd(last)}, last.Extent.Site)
 		return false
-	}
-	finishRequest := func(float64) { running.finishedAt[index] = plan.now }
-	if member.inode == nil {
-		finishRequest(0)
+	case !member.isLoaded:
+		return false
+	case member.inode == nil:
+		running.finishedAt[index] = plan.now
 		return true
+	case running.isLocated[index] && member.HasSlices(member.inode.Slices):
+		return true
+	default:
+		return plan.requestAccess(running, index, member.inode, member.site)
 	}
-	added := &request{file: member.inode, budget: plan.accounts[member.site], class: pb.Class_CLASS_PREFETCH}
-	if added.budget == nil {
-		added.budget = plan.getAccount(member.site)
+}
+
+// requestAccess requests the pages of the access at index from site, and reports whether there was room for that.
+func (plan *planner) requestAccess(running *replay, index int, inode *pb.Inode, site uint32) bool {
+	budget := plan.accounts[min(site, fragment.MaxSite)]
+	if budget == nil {
+		budget = plan.getAccount(site)
 	}
-	if !plan.hasRoom(added.budget, added.class) {
+	// The members are needed first, and share the link's queue with the pages. One stall of those keeps the link busy.
+	if !plan.hasRoom(budget, pb.Class_CLASS_PREFETCH) || running.loadCount > 0 && budget.likelyBytes >= max(budget.stallBytes, minWindow) {
 		return false
 	}
+	access := running.set.Accesses[index]
+	added := &request{file: inode, budget: budget, class: pb.Class_CLASS_PREFETCH, isExact: running.isExact() && index >= minExactIndex}
 	var byteCount int64
 	for start, end := range access.IterateRanges() {
-		if end = min(end, member.inode.Size); start < end {
+		if end = min(end, inode.Size); start < end {
 			added.ranges, byteCount = append(added.ranges, Range{start, end}), byteCount+int64(end-start)
 		}
 	}
-	added.isForMount = running.mountBytes < plan.maxMountBytes
-	if added.isForMount && !running.isUsed[index] {
+	added.isForMount = running.isInMount[index] || running.mountBytes < plan.maxMountBytes
+	if added.isForMount && !running.isUsed[index] && !running.isInMount[index] {
 		running.isInMount[index], running.mountBytes = true, running.mountBytes+getAccessCost(access)
 	}
-	if byteCount > 0 {
-		plan.loadRanges(added, byteCount, finishRequest)
+	if running.finishedAt[index] = 0; byteCount > 0 {
+		plan.loadRanges(added, byteCount, func(float64) { running.finishedAt[index] = plan.now })
 	}
 	return true
 }

@@ -1,12 +1,14 @@
 package prefetch
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/workingset"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -47,5 +49,58 @@ func TestGuessesRecoverFromTheLossOfOneNodesLeasesWhileRequestsAreInFlight(t *te
 		}).readyAt = sim.now.Add(lossTime)
 		delay, _ := sim.loadScene(1, "show/shots/a/scene", rand.New(rand.NewPCG(2, 0)).Perm(1000)[:300])
 		requireAtMost(t, "the delay of the unseen scene", delay, 10*time.Second)
+	}
+}
+
+// buildTileReads returns a tree with a scene and textures, and a load that reads 4 KiB at offset in each.
+func buildTileReads(fs *fileSystem, offset uint64) []operation {
+	operations := []operation{{"shot/scene", wholeFile, 2 * roundTrip}}
+	for index := range 200 {
+		operations = append(operations, operation{fmt.Sprintf("library/%d/texture", index), []Range{{offset, offset + 4096}}, tick})
+	}
+	for _, next := range operations {
+		if fs.ids[next.path] == 0 {
+			fs.addFile(next.path, 1<<20)
+		}
+	}
+	return operations
+}
+
+// recordTileReads returns a cold mount of a tree that has the set of buildTileReads at offset 0.
+func recordTileReads() *model {
+	first := newModel(newFileSystem())
+	first.runProcess(1, 1, buildTileReads(first.fileSystem, 0))
+	first.runFor(2 * recordingPause)
+	return newModel(first.fileSystem)
+}
+
+func TestReplayRequestsPagesTogetherWithTheirFiles(t *testing.T) {
+	t.Parallel()
+	sim := recordTileReads()
+	stored := sim.sets[sim.ids["shot"]][0]
+	set, err := workingset.Decode(stored.Content)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sim.plan.now = sim.now
+	sim.plan.startReplay(setKey{sim.ids["shot"], "scene"}, set)
+	sim.isChanged = true
+	sim.runFor(roundTrip + roundTrip*9/10)
+	for index := range 200 {
+		id := sim.ids[fmt.Sprintf("library/%d/texture", index)]
+		if first := sim.blocks[blockID{id, 0}]; first == nil || !first.hasEnded || !sim.hasData[id] {
+			t.Fatalf("texture %d has not arrived within two round trips", index)
+		}
+	}
+}
+
+func TestReplayFetchesWholeBlocksAfterStallsBesideItsPages(t *testing.T) {
+	t.Parallel()
+	for offset, expectedExact := range map[uint64]bool{0: true, 128 << 10: false} {
+		sim := recordTileReads()
+		sim.runProcess(1, 8, buildTileReads(sim.fileSystem, offset))
+		if len(sim.plan.replays) == 0 || sim.plan.replays[0].isExact() != expectedExact {
+			t.Errorf("after reads at offset %d, expected a replay whose isExact is %t", offset, expectedExact)
+		}
 	}
 }

@@ -23,12 +23,13 @@ const (
 
 // request is a Load, the ranges of a file, or a request for a working set.
 type request struct {
-	load       *pb.Load
-	file       *pb.Inode
-	ranges     []Range
-	isForMount bool
-	directory  uint64
-	workingSet *pb.StoredWorkingSet
+	load   *pb.Load
+	file   *pb.Inode
+	ranges []Range
+	// isForMount and isExact are those of RangeLoad.
+	isForMount, isExact bool
+	directory           uint64
+	workingSet          *pb.StoredWorkingSet
 
 	budget *account
 	class  pb.Class

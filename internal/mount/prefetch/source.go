@@ -18,6 +18,15 @@ type Cached struct {
 // Range is the bytes [Start, End) of a file.
 type Range struct{ Start, End uint64 }
 
+// RangeLoad copies Ranges of File to the site and, with IsForMount, into the mount's memory. File needs only its ID and slices.
+type RangeLoad struct {
+	File       *pb.Inode
+	Ranges     []Range
+	IsForMount bool
+	// IsExact states that the rest of the ranges' blocks will probably not be read.
+	IsExact bool
+}
+
 // View is the planner's view of the mount. Its methods do not block.
 type View interface {
 	GetCached(id uint64) Cached
@@ -38,8 +47,7 @@ type Source interface {
 	View
 	// LoadFragments returns the number of bytes that crossed the WAN because of this call. So does LoadRanges.
 	LoadFragments(ctx context.Context, load *pb.Load, class pb.Class) (wanBytes int64)
-	// LoadRanges copies ranges of file to the site and then, with isForMount, into the mount's memory.
-	LoadRanges(ctx context.Context, file *pb.Inode, ranges []Range, class pb.Class, isForMount bool) (wanBytes int64)
+	LoadRanges(ctx context.Context, load RangeLoad, class pb.Class) (wanBytes int64)
 	// CallWorkingSet sends request to the owner of directory. The answer is nil if there is no set.
 	CallWorkingSet(ctx context.Context, directory uint64, request *pb.StoredWorkingSet) (*pb.StoredWorkingSet, error)
 }

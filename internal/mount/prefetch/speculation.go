@@ -141,7 +141,7 @@ func (plan *planner) getFileCost(target *file) int64 {
 		return fileCost
 	case !target.hasContent:
 		return fileCost + int64(target.inode.InlineLength)
-	case len(target.inode.Slices) == 0 || target.isOpened || target.fetchedEnd >= plan.getExpectedEnd(target.inode):
+	case len(target.inode.Slices) == 0 || target.isOpened || target.fetchedEnd >= plan.getExpectedEnd(target.inode) || plan.isReplayed(target.id):
 		return 0
 	}
 	return fileCost + int64(plan.getExpectedEnd(target.inode)-target.fetchedEnd)

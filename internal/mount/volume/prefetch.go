@@ -4,9 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
@@ -118,45 +115,6 @@ func (source prefetchSource) LoadFragments(ctx context.Context, load *pb.Load, c
 	}
 	group.Wait()
 	return int64(wanBytes)
-}
-
-// LoadRanges lets the bytes reach the site before it reads them into the mount, so that an application
-// which needs them meanwhile raises their priority instead of waiting for this call.
-func (source prefetchSource) LoadRanges(ctx context.Context, file *pb.Inode, ranges []prefetch.Range, class pb.Class, isForMount bool) int64 {
-	var wanBytes atomic.Int64
-	var group errgroup.Group
-	group.SetLimit(maxBackgroundConcurrency)
-	for _, slice := range mergeSlices(file.Slices, ranges) {
-		group.Go(func() error {
-			claim := &pb.ExtentClaim{Extent: slice.Extent, File: file.Id}
-			byteCount, err := source.volume.config.Connection.GetExtentClient().Warm(source.volume.countTraffic(ctx, file.Id), claim, slice.ExtentOffset, slice.Length, class)
-			if wanBytes.Add(byteCount); err == nil && isForMount {
-				source.volume.blocks.Load(file.Id, slice)
-			}
-			return err
-		})
-	}
-	_ = group.Wait()
-	return wanBytes.Load()
-}
-
-// mergeSlices returns ranges of extents that cover the ranges of a file. A file that was written with seeks has
-// many short slices of few extents, and those that are less than a block apart there become one.
-func mergeSlices(fileSlices []*pb.Slice, ranges []prefetch.Range) (merged []*pb.Slice) {
-	byExtent := map[fragment.ExtentID]*pb.Slice{}
-	for _, part := range ranges {
-		for _, slice := range fragment.ClipSlices(fileSlices, part.Start, part.End) {
-			start, end, last := slice.ExtentOffset, slice.ExtentOffset+slice.Length, byExtent[fragment.GetExtentID(slice.Extent)]
-			if last != nil && start < last.ExtentOffset+last.Length+fragment.MaxInlineLength && last.ExtentOffset < end+fragment.MaxInlineLength {
-				start, end = min(start, last.ExtentOffset), max(end, last.ExtentOffset+last.Length)
-				last.ExtentOffset, last.Length = start, end-start
-				continue
-			}
-			merged = append(merged, &pb.Slice{Extent: slice.Extent, ExtentOffset: start, Length: slice.Length})
-			byExtent[fragment.GetExtentID(slice.Extent)] = merged[len(merged)-1]
-		}
-	}
-	return merged
 }
 
 func (source prefetchSource) CallWorkingSet(ctx context.Context, directory uint64, request *pb.StoredWorkingSet) (*pb.StoredWorkingSet, error) {

@@ -35,10 +35,18 @@ type trafficKey struct {
 type extentSource struct{ volume *Volume }
 
 func (source extentSource) ReadRange(ctx context.Context, file uint64, extent *pb.Extent, offset uint32, length int, class pb.Class, consume func(int, []byte)) error {
+	return source.volume.config.Connection.GetExtentClient().ReadRange(source.getContext(ctx, file, extent), extent, offset, length, class, consume)
+}
+
+func (source extentSource) ReadExcerpt(ctx context.Context, file uint64, excerpt *pb.ExtentExcerpt, class pb.Class, consume func([]byte)) error {
+	return source.volume.config.Connection.GetExtentClient().ReadExcerpt(source.getContext(ctx, file, excerpt.Source), excerpt, class, consume)
+}
+
+func (source extentSource) getContext(ctx context.Context, file uint64, extent *pb.Extent) context.Context {
 	if extent.Site != source.volume.GetSite() {
-		ctx = source.volume.countTraffic(ctx, file)
+		return source.volume.countTraffic(ctx, file)
 	}
-	return source.volume.config.Connection.GetExtentClient().ReadRange(ctx, extent, offset, length, class, consume)
+	return ctx
 }
 
 // countTraffic returns a context whose WAN fetches of extents are attributed to id: a directory, or a

@@ -161,6 +161,7 @@ func (leader *Leader) receiveReply(message *pb.Message) {
 	case message.RequestId == getHeartbeatID(leader.config.Term):
 		leader.heartbeats.receiveHeartbeatReply(message)
 	case message.RequestId == getPushID(leader.config.Term):
+		leader.siteCache.acceptPushedSet(message.GetReply().WorkingSet)
 		leader.siteCache.acceptReply(message.From.Site, message.GetReply())
 	default:
 		leader.rpc.deliverReply(message)

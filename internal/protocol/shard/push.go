@@ -46,6 +46,9 @@ func (server *prefetchServer) addNeighbors(reply *pb.Reply, read *pb.Read, sessi
 	if !read.BringsNeighbors {
 		return
 	}
+	if missed.Serial != 0 && missed.HasAllEntries {
+		server.pushWorkingSet(missed.Inode.Id, peer, stallBytes/fileDivisor)
+	}
 	server.pushSubdirectories(selectNeighbors(missed.Inode.Id, entries, read), site, min(max(stallBytes/pushDivisor, pushedFileBytes), maxPushBytes))
 }
 
@@ -112,6 +115,9 @@ func (server *prefetchServer) pushAfterMutations(directory uint64, peer *peer) {
 // pushTree pushes directory to peer, and passes what is left of budget to the shards of its subdirectories.
 func (server *prefetchServer) pushTree(directory uint64, peer *peer, budget int) {
 	entries, byteCount := server.pushDirectory(directory, peer, min(budget/2, pushedFileBytes), budget)
+	if byteCount > 0 {
+		byteCount += server.pushWorkingSet(directory, peer, budget-byteCount)
+	}
 	server.pushSubdirectories(entries, peer.site, budget-byteCount)
 }
 

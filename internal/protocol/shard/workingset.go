@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// A site keeps maxCachedSetCount answers of remote owners per shard for cachedSetTimeout, so that the machines
-// of a farm share one transfer.
+// A site keeps the sets of remote owners, so that the machines of a farm share one transfer and do not wait for it. An answer
+// is current for cachedSetTimeout. Later it serves only a replay, and the owner is asked again meanwhile.
 const (
-	maxCachedSetCount = 4
+	maxCachedSetCount = 256
+	maxCachedSetBytes = 2 * fragment.MaxWorkingSetLength
 	cachedSetTimeout  = 3 * time.Second
 )
 
@@ -33,17 +35,79 @@ func (server *readServer) serveOwnedWorkingSet(request *pb.Message) *pb.Reply {
 	return new(pb.Reply)
 }
 
+// pushWorkingSet sends peer the latest set of directory if it has at most maxBytes, and returns its size. A process that
+// enters a scene's directory is about to ask for it.
+func (server *prefetchServer) pushWorkingSet(directory uint64, peer *peer, maxBytes int) int {
+	set := server.view.GetLatestWorkingSet(directory)
+	if set == nil || len(set.Content) > maxBytes {
+		return 0
+	}
+	server.sendOneWay(server.getPeerAddress(peer.site), &pb.Message{
+		RequestId: getPushID(peer.term), Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Reply{Reply: &pb.Reply{WorkingSet: set}},
+	})
+	return len(set.Content)
+}
+
+// acceptPushedSet takes the set of pushWorkingSet, or nil. A directory's only set answers for each name.
+func (proxy *siteCache) acceptPushedSet(set *pb.StoredWorkingSet) {
+	if set == nil {
+		return
+	}
+	key := linkKey{set.Directory, string(set.Name)}
+	if set.IsOnly {
+		key = linkKey{set.Directory, ""}
+	}
+	proxy.cacheSet(key, set)
+}
+
+func (proxy *siteCache) cacheSet(key linkKey, set *pb.StoredWorkingSet) {
+	proxy.cachedSets.Add(key, cachedSet{set, proxy.env.Now().Add(cachedSetTimeout)})
+	byteCount := 0
+	for _, cached := range proxy.cachedSets.Values() {
+		byteCount += len(cached.set.GetContent())
+	}
+	for byteCount > maxCachedSetBytes {
+		_, evicted, _ := proxy.cachedSets.RemoveOldest()
+		byteCount -= len(evicted.set.GetContent())
+	}
+}
+
+// findReplayableSet returns a cached set of any age for key, or a zero one.
+func (proxy *siteCache) findReplayableSet(key linkKey) cachedSet {
+	if cached, _ := proxy.cachedSets.Get(key); cached.set != nil {
+		return cached
+	}
+	cached, _ := proxy.cachedSets.Get(linkKey{key.directory, ""})
+	return cached
+}
+
 func (proxy *siteCache) serveRemoteWorkingSet(request *pb.Message) *pb.Reply {
-	key := linkKey{request.Fragment, string(request.GetWorkingSet().GetName())}
-	defer proxy.workingSetLocks.Lock(proxy.scheduler, key)()
-	isQuery := len(request.GetWorkingSet().GetContent()) == 0
-	if cached, found := proxy.cachedSets.Peek(key); found && isQuery && proxy.env.Now() < cached.expiresAt {
+	asked := request.GetWorkingSet()
+	key := linkKey{request.Fragment, string(asked.GetName())}
+	if cached := proxy.findReplayableSet(key); cached.set != nil && asked.GetAcceptsOutdated() && len(asked.Content) == 0 {
+		if proxy.env.Now() >= cached.expiresAt {
+			question := &pb.Message{From: request.From, Class: request.Class, Fragment: request.Fragment, ReceivedAtNs: request.ReceivedAtNs, Body: request.Body}
+			proxy.workingSetLocks.TryGo(proxy.scheduler, key, func() { proxy.relayWorkingSet(key, question) })
+		}
 		return &pb.Reply{WorkingSet: cached.set}
 	}
-	proxy.cachedSets.Remove(key)
+	defer proxy.workingSetLocks.Lock(proxy.scheduler, key)()
+	return proxy.relayWorkingSet(key, request)
+}
+
+// relayWorkingSet needs the lock of key in workingSetLocks.
+func (proxy *siteCache) relayWorkingSet(key linkKey, request *pb.Message) *pb.Reply {
+	stored := request.GetWorkingSet()
+	if cached, found := proxy.cachedSets.Peek(key); found && len(stored.GetContent()) == 0 && proxy.env.Now() < cached.expiresAt {
+		return &pb.Reply{WorkingSet: cached.set}
+	}
 	reply := proxy.locator.relayToOwner(request)
-	if isQuery && reply.Code == pb.Code_CODE_OK {
-		proxy.cachedSets.Add(key, cachedSet{reply.WorkingSet, proxy.env.Now().Add(cachedSetTimeout)})
+	switch {
+	case reply.Code != pb.Code_CODE_OK:
+	case len(stored.GetContent()) > 0:
+		proxy.cacheSet(key, stored)
+	default:
+		proxy.cacheSet(key, reply.WorkingSet)
 	}
 	return reply
 }

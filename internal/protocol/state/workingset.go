@@ -37,6 +37,15 @@ func (view View) FindWorkingSet(directory uint64, name []byte) *pb.StoredWorking
 	return latest
 }
 
+// GetLatestWorkingSet returns the working set that was stored last in directory, with Directory and IsOnly, or nil.
+func (view View) GetLatestWorkingSet(directory uint64) *pb.StoredWorkingSet {
+	_, latest, count := view.listWorkingSets(directory)
+	if latest != nil {
+		latest.Directory, latest.IsOnly = directory, count == 1
+	}
+	return latest
+}
+
 // storeWorkingSet drops the set if its directory has left.
 func (state *machine) storeWorkingSet(command *pb.StoredWorkingSet) {
 	if !state.IsOwned(command.Directory) {

@@ -7,25 +7,26 @@ package workingset
 import (
 	"errors"
 	"fmt"
-	"iter"
+	"slices"
 
 	"github.com/minio/minlz"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/schema"
 )
 
 const (
-	// BlockLength is the precision of a recorded range. One Access covers blocks within a unit.
-	BlockLength   = 64 << 10
-	blocksPerUnit = 16
-	unitLength    = blocksPerUnit * BlockLength
 	// MaxAccessCount bounds a set. The accesses that come first are kept.
 	MaxAccessCount = 1 << 18
 	// A new access survives one recording without it, and a recurring one two.
 	initialWeight = 2
 	maxWeight     = 3
+	// The files whose pages come within the first locatedBytes of a set are stored with their slices, if they have at most
+	// MaxSliceCount. A replay requests those pages without waiting for the inodes, which arrive before it needs later ones.
+	locatedBytes  = 32 << 20
+	MaxSliceCount = 16
 )
 
 // Member is a directory or a file. A file is identified by its name, because saves replace it by rename.
@@ -36,6 +37,15 @@ type Member struct {
 	Name   string
 	// InlineLength is that of a file whose content was used.
 	InlineLength uint32
+	// Slices is empty, or those of the latest recording. They must not be modified.
+	Slices []*pb.Slice
+}
+
+// HasSlices reports whether the member was recorded with fileSlices.
+func (member *Member) HasSlices(fileSlices []*pb.Slice) bool {
+	return slices.EqualFunc(member.Slices, fileSlices, func(a, b *pb.Slice) bool {
+		return a.FileOffset == b.FileOffset && a.ExtentOffset == b.ExtentOffset && a.Length == b.Length && block.IsSameCopy(a.Extent, b.Extent)
+	})
 }
 
 type memberKey struct {
@@ -50,14 +60,16 @@ func (member *Member) getKey() memberKey {
 	return memberKey{member.Parent, member.Name}
 }
 
-// Access is the use of Member or, if Blocks is not 0, of blocks of its content.
+// Access is the use of Member or, with Pages, of a part of its content.
 type Access struct {
 	Member    *Member
 	UnitIndex uint64
-	// Blocks has one bit per block of the unit.
-	Blocks uint16
-	weight uint32
+	Pages     Pages
+	weight    uint32
 }
+
+// IsMember reports whether the access is that to the member itself.
+func (access Access) IsMember() bool { return access.Pages.IsEmpty() }
 
 type accessKey struct {
 	member *Member
@@ -66,38 +78,10 @@ type accessKey struct {
 }
 
 func (access Access) getKey() accessKey {
-	if access.Blocks == 0 {
+	if access.IsMember() {
 		return accessKey{member: access.Member}
 	}
 	return accessKey{access.Member, access.UnitIndex + 1}
-}
-
-// IterateRanges yields the start and end offsets of the consecutive blocks of the access.
-func (access Access) IterateRanges() iter.Seq2[uint64, uint64] {
-	return func(yield func(start, end uint64) bool) {
-		for index := uint64(0); index < blocksPerUnit; index++ {
-			first := index
-			for index < blocksPerUnit && access.Blocks&(1<<index) != 0 {
-				index++
-			}
-			if base := access.UnitIndex * unitLength; index > first && !yield(base+first*BlockLength, base+index*BlockLength) {
-				return
-			}
-		}
-	}
-}
-
-// IterateUnits yields the index and the blocks of each unit that the length bytes at offset touch.
-func IterateUnits(offset uint64, length int) iter.Seq2[uint64, uint16] {
-	return func(yield func(unitIndex uint64, blocks uint16) bool) {
-		for first, end := offset/BlockLength, (offset+uint64(length)+BlockLength-1)/BlockLength; first < end && length > 0; {
-			count := min(end-first, blocksPerUnit-first%blocksPerUnit)
-			if !yield(first/blocksPerUnit, uint16((1<<count-1)<<(first%blocksPerUnit))) {
-				return
-			}
-			first += count
-		}
-	}
 }
 
 // Set is a working set. The zero value is empty.
@@ -124,14 +108,14 @@ func (set *Set) addMember(template Member, weight uint32) *Member {
 	return member
 }
 
-// AddBlocks records a read of a unit of member, which is a result of AddMember.
-func (set *Set) AddBlocks(member *Member, unitIndex uint64, blocks uint16) {
-	set.addAccess(Access{member, unitIndex, blocks, initialWeight})
+// AddPages records a read of a unit of member, which is a result of AddMember.
+func (set *Set) AddPages(member *Member, unitIndex uint64, pages Pages) {
+	set.addAccess(Access{member, unitIndex, pages, initialWeight})
 }
 
 func (set *Set) addAccess(access Access) {
 	if index, isKnown := set.indices[access.getKey()]; isKnown {
-		set.Accesses[index].Blocks |= access.Blocks
+		set.Accesses[index].Pages = set.Accesses[index].Pages.add(access.Pages)
 		return
 	}
 	set.indices[access.getKey()] = len(set.Accesses)
@@ -140,29 +124,30 @@ func (set *Set) addAccess(access Access) {
 
 // copyAccess adds an access of another set, with weight.
 func (set *Set) copyAccess(access Access, weight uint32) {
-	if member := set.addMember(*access.Member, weight); access.Blocks != 0 {
-		set.addAccess(Access{member, access.UnitIndex, access.Blocks, weight})
+	if member := set.addMember(*access.Member, weight); !access.IsMember() {
+		set.addAccess(Access{member, access.UnitIndex, access.Pages, weight})
 	}
 }
 
-// FindAccess returns the index of the access to a unit of member or, without blocks, to member itself.
-func (set *Set) FindAccess(member *Member, unitIndex uint64, blocks uint16) (index int, found bool) {
-	index, found = set.indices[Access{Member: member, UnitIndex: unitIndex, Blocks: blocks}.getKey()]
+// FindAccess returns the index of the access to a unit of member or, without pages, to member itself.
+func (set *Set) FindAccess(member *Member, unitIndex uint64, pages Pages) (index int, found bool) {
+	index, found = set.indices[Access{Member: member, UnitIndex: unitIndex, Pages: pages}.getKey()]
 	return index, found
 }
 
 // findSameAccess returns the access of set that corresponds to one of another set, or the zero Access.
 func (set *Set) findSameAccess(access Access) Access {
-	if index, found := set.FindAccess(set.members[access.Member.getKey()], access.UnitIndex, access.Blocks); found {
+	if index, found := set.FindAccess(set.members[access.Member.getKey()], access.UnitIndex, access.Pages); found {
 		return set.Accesses[index]
 	}
 	return Access{}
 }
 
-// CountMissing returns the number of the accesses of another set that set does not cover.
+// CountMissing returns the number of the accesses of another set that set does not cover, or for which it has outdated slices.
 func (set *Set) CountMissing(accesses []Access) (count int) {
 	for _, access := range accesses {
-		if known := set.findSameAccess(access); known.Member == nil || access.Blocks&^known.Blocks != 0 {
+		known := set.findSameAccess(access)
+		if known.Member == nil || !known.Pages.Contains(access.Pages) || len(known.Member.Slices) > 0 && len(access.Member.Slices) > 0 && !known.Member.HasSlices(access.Member.Slices) {
 			count++
 		}
 	}
@@ -174,7 +159,7 @@ func Merge(previous *Set, recorded []Access) *Set {
 	merged := new(Set)
 	for _, access := range recorded {
 		known := previous.findSameAccess(access)
-		access.Blocks |= known.Blocks
+		access.Pages = access.Pages.add(known.Pages)
 		merged.copyAccess(access, min(max(known.weight+1, initialWeight), maxWeight))
 	}
 	for _, access := range previous.Accesses {
@@ -189,16 +174,22 @@ func Merge(previous *Set, recorded []Access) *Set {
 func (set *Set) Encode() []byte {
 	for count := min(len(set.Accesses), MaxAccessCount); ; count = count * 3 / 4 {
 		message, indices := new(pb.WorkingSet), map[*Member]uint32{}
+		var pageBytes int64
 		for _, access := range set.Accesses[:count] {
-			if member := access.Member; access.Blocks == 0 {
+			if member := access.Member; access.IsMember() {
 				indices[member] = uint32(len(message.Members))
 				message.Members = append(message.Members, &pb.WorkingSetMember{
 					Id: member.ID, Parent: member.Parent, Name: []byte(member.Name), InlineLength: member.InlineLength,
 				})
 			}
-			message.Accesses = append(message.Accesses, &pb.WorkingSetAccess{
-				MemberIndex: indices[access.Member], UnitIndex: access.UnitIndex, Blocks: uint32(access.Blocks), Weight: access.weight,
-			})
+			encoded := &pb.WorkingSetAccess{MemberIndex: indices[access.Member], UnitIndex: access.UnitIndex, Weight: access.weight}
+			if !access.IsMember() {
+				encoded.Blocks, encoded.Pages = access.Pages.encode()
+			}
+			if !access.IsMember() && pageBytes < locatedBytes {
+				message.Members[encoded.MemberIndex].Slices = access.Member.Slices
+			}
+			message.Accesses, pageBytes = append(message.Accesses, encoded), pageBytes+access.Pages.GetByteCount()
 		}
 		plain, _ := message.MarshalVT() // It fails only for a buffer of the caller.
 		// minlz refuses a block above 8 MiB, which also bounds what Decode allocates.
@@ -227,8 +218,11 @@ func Decode(encoded []byte) (*Set, error) {
 			return nil, fmt.Errorf("the working set has an access to unit %d of member %d, but %d members", access.UnitIndex, access.MemberIndex, len(message.Members))
 		}
 		stored := message.Members[access.MemberIndex]
-		member := &Member{stored.Id, stored.Parent, string(stored.Name), min(stored.InlineLength, fragment.MaxInlineLength)}
-		set.copyAccess(Access{Member: member, UnitIndex: access.UnitIndex, Blocks: uint16(access.Blocks)}, min(access.Weight, maxWeight))
+		member := &Member{stored.Id, stored.Parent, string(stored.Name), min(stored.InlineLength, fragment.MaxInlineLength), stored.Slices}
+		if len(member.Slices) > MaxSliceCount || slices.ContainsFunc(member.Slices, func(slice *pb.Slice) bool { return slice.Extent == nil }) {
+			return nil, fmt.Errorf("member %d of the working set has a slice without an extent, or more than %d slices", access.MemberIndex, MaxSliceCount)
+		}
+		set.copyAccess(Access{Member: member, UnitIndex: access.UnitIndex, Pages: decodePages(access.Blocks, access.Pages)}, min(access.Weight, maxWeight))
 	}
 	return set, nil
 }

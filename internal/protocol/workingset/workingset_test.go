@@ -14,14 +14,14 @@ import (
 func recordFiles(names ...string) *Set {
 	set := new(Set)
 	for index, name := range names {
-		set.AddBlocks(set.AddMember(Member{ID: fragment.NewID(1, 0, uint64(index+1), false), Parent: fragment.RootID, Name: name}), 3, 0b101)
+		set.AddPages(set.AddMember(Member{ID: fragment.NewID(1, 0, uint64(index+1), false), Parent: fragment.RootID, Name: name}), 3, Pages{0b101})
 	}
 	return set
 }
 
 func listNames(set *Set) (names []string) {
 	for _, access := range set.Accesses {
-		if access.Blocks == 0 {
+		if access.IsMember() {
 			names = append(names, access.Member.Name)
 		}
 	}
@@ -34,11 +34,11 @@ func TestRecordedRangesSurviveEncoding(t *testing.T) {
 		member := set.AddMember(Member{ID: 2, Parent: fragment.RootID, Name: "file"})
 		for range rapid.IntRange(1, 10).Draw(t, "readCount") {
 			offset, length := rapid.Uint64Range(0, 8*unitLength).Draw(t, "offset"), rapid.IntRange(0, 3*unitLength).Draw(t, "length")
-			for unitIndex, blocks := range IterateUnits(offset, length) {
-				set.AddBlocks(member, unitIndex, blocks)
+			for unitIndex, pages := range IterateUnits(offset, length) {
+				set.AddPages(member, unitIndex, pages)
 			}
-			for block := offset / BlockLength; length > 0 && block*BlockLength < offset+uint64(length); block++ {
-				isRead[block] = true
+			for page := offset / PageLength; length > 0 && page*PageLength < offset+uint64(length); page++ {
+				isRead[page] = true
 			}
 		}
 		decoded, err := Decode(set.Encode())
@@ -47,16 +47,16 @@ func TestRecordedRangesSurviveEncoding(t *testing.T) {
 		}
 		for _, access := range decoded.Accesses {
 			for start, end := range access.IterateRanges() {
-				for ; start < end; start += BlockLength {
-					if !isRead[start/BlockLength] {
-						t.Fatalf("the set has the block at %d twice, or without a read", start)
+				for ; start < end; start += PageLength {
+					if !isRead[start/PageLength] {
+						t.Fatalf("the set has the page at %d twice, or without a read", start)
 					}
-					delete(isRead, start/BlockLength)
+					delete(isRead, start/PageLength)
 				}
 			}
 		}
 		if len(isRead) > 0 {
-			t.Fatalf("the set lacks the blocks %v", isRead)
+			t.Fatalf("the set lacks the pages %v", isRead)
 		}
 	})
 }

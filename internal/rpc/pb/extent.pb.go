@@ -558,7 +558,9 @@ type ExtentRead struct {
 	// from its own disk.
 	IsHedge bool `protobuf:"varint,5,opt,name=is_hedge,json=isHedge,proto3" json:"is_hedge,omitempty"`
 	// is_explicit states that a user has asked for a warm, so its blocks are cached like reused ones.
-	IsExplicit    bool `protobuf:"varint,6,opt,name=is_explicit,json=isExplicit,proto3" json:"is_explicit,omitempty"`
+	IsExplicit bool `protobuf:"varint,6,opt,name=is_explicit,json=isExplicit,proto3" json:"is_explicit,omitempty"`
+	// With excerpt, extent is the one that block.DeriveExtent returns for it. The request goes to the nodes of excerpt.source.
+	Excerpt       *ExtentExcerpt `protobuf:"bytes,130,opt,name=excerpt,proto3" json:"excerpt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +637,67 @@ func (x *ExtentRead) GetIsExplicit() bool {
 	return false
 }
 
+func (x *ExtentRead) GetExcerpt() *ExtentExcerpt {
+	if x != nil {
+		return x.Excerpt
+	}
+	return nil
+}
+
+// ExtentExcerpt is some byte ranges of a stored extent. Their concatenation is transferred and cached as an extent of its own.
+type ExtentExcerpt struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source *Extent                `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// bounds has the start and the end offset of each range, in strictly ascending order.
+	Bounds        []uint32 `protobuf:"varint,2,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtentExcerpt) Reset() {
+	*x = ExtentExcerpt{}
+	mi := &file_extent_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtentExcerpt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtentExcerpt) ProtoMessage() {}
+
+func (x *ExtentExcerpt) ProtoReflect() protoreflect.Message {
+	mi := &file_extent_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtentExcerpt.ProtoReflect.Descriptor instead.
+func (*ExtentExcerpt) Descriptor() ([]byte, []int) {
+	return file_extent_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ExtentExcerpt) GetSource() *Extent {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *ExtentExcerpt) GetBounds() []uint32 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
 // ExtentBatch lists claims. For touch and inspect, they belong to one shard.
 type ExtentBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -645,7 +708,7 @@ type ExtentBatch struct {
 
 func (x *ExtentBatch) Reset() {
 	*x = ExtentBatch{}
-	mi := &file_extent_proto_msgTypes[4]
+	mi := &file_extent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +720,7 @@ func (x *ExtentBatch) String() string {
 func (*ExtentBatch) ProtoMessage() {}
 
 func (x *ExtentBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[4]
+	mi := &file_extent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +733,7 @@ func (x *ExtentBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBatch.ProtoReflect.Descriptor instead.
 func (*ExtentBatch) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{4}
+	return file_extent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExtentBatch) GetClaims() []*ExtentClaim {
@@ -692,7 +755,7 @@ type ExtentListLogs struct {
 
 func (x *ExtentListLogs) Reset() {
 	*x = ExtentListLogs{}
-	mi := &file_extent_proto_msgTypes[5]
+	mi := &file_extent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +767,7 @@ func (x *ExtentListLogs) String() string {
 func (*ExtentListLogs) ProtoMessage() {}
 
 func (x *ExtentListLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[5]
+	mi := &file_extent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +780,7 @@ func (x *ExtentListLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentListLogs.ProtoReflect.Descriptor instead.
 func (*ExtentListLogs) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{5}
+	return file_extent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExtentListLogs) GetCursors() []*ExtentLogCursor {
@@ -747,7 +810,7 @@ type ExtentLogCursor struct {
 
 func (x *ExtentLogCursor) Reset() {
 	*x = ExtentLogCursor{}
-	mi := &file_extent_proto_msgTypes[6]
+	mi := &file_extent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +822,7 @@ func (x *ExtentLogCursor) String() string {
 func (*ExtentLogCursor) ProtoMessage() {}
 
 func (x *ExtentLogCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[6]
+	mi := &file_extent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +835,7 @@ func (x *ExtentLogCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentLogCursor.ProtoReflect.Descriptor instead.
 func (*ExtentLogCursor) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{6}
+	return file_extent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExtentLogCursor) GetGroup() uint32 {
@@ -814,7 +877,7 @@ type ExtentLogPage struct {
 
 func (x *ExtentLogPage) Reset() {
 	*x = ExtentLogPage{}
-	mi := &file_extent_proto_msgTypes[7]
+	mi := &file_extent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +889,7 @@ func (x *ExtentLogPage) String() string {
 func (*ExtentLogPage) ProtoMessage() {}
 
 func (x *ExtentLogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[7]
+	mi := &file_extent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +902,7 @@ func (x *ExtentLogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentLogPage.ProtoReflect.Descriptor instead.
 func (*ExtentLogPage) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{7}
+	return file_extent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExtentLogPage) GetClaims() []*ExtentClaim {
@@ -902,6 +965,8 @@ type ExtentResponse struct {
 	CacheLimitBytes int64  `protobuf:"varint,9,opt,name=cache_limit_bytes,json=cacheLimitBytes,proto3" json:"cache_limit_bytes,omitempty"`
 	// is_refused answers warm: some blocks were not fetched, because the cache has no space for them.
 	IsRefused bool `protobuf:"varint,10,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// is_compressed states that data is compressed. Only the answer to a read_stored from another site has it.
+	IsCompressed bool `protobuf:"varint,130,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
 	// checksums and data answer read and read_stored.
 	Checksums     []uint32 `protobuf:"fixed32,14,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	Data          []byte   `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
@@ -911,7 +976,7 @@ type ExtentResponse struct {
 
 func (x *ExtentResponse) Reset() {
 	*x = ExtentResponse{}
-	mi := &file_extent_proto_msgTypes[8]
+	mi := &file_extent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +988,7 @@ func (x *ExtentResponse) String() string {
 func (*ExtentResponse) ProtoMessage() {}
 
 func (x *ExtentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[8]
+	mi := &file_extent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1001,7 @@ func (x *ExtentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentResponse.ProtoReflect.Descriptor instead.
 func (*ExtentResponse) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{8}
+	return file_extent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExtentResponse) GetCode() ExtentCode {
@@ -1009,6 +1074,13 @@ func (x *ExtentResponse) GetIsRefused() bool {
 	return false
 }
 
+func (x *ExtentResponse) GetIsCompressed() bool {
+	if x != nil {
+		return x.IsCompressed
+	}
+	return false
+}
+
 func (x *ExtentResponse) GetChecksums() []uint32 {
 	if x != nil {
 		return x.Checksums
@@ -1034,7 +1106,7 @@ type ExtentRecordHeader struct {
 
 func (x *ExtentRecordHeader) Reset() {
 	*x = ExtentRecordHeader{}
-	mi := &file_extent_proto_msgTypes[9]
+	mi := &file_extent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1118,7 @@ func (x *ExtentRecordHeader) String() string {
 func (*ExtentRecordHeader) ProtoMessage() {}
 
 func (x *ExtentRecordHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[9]
+	mi := &file_extent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1131,7 @@ func (x *ExtentRecordHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentRecordHeader.ProtoReflect.Descriptor instead.
 func (*ExtentRecordHeader) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{9}
+	return file_extent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExtentRecordHeader) GetClaim() *ExtentClaim {
@@ -1098,7 +1170,7 @@ type ExtentReplica struct {
 
 func (x *ExtentReplica) Reset() {
 	*x = ExtentReplica{}
-	mi := &file_extent_proto_msgTypes[10]
+	mi := &file_extent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1182,7 @@ func (x *ExtentReplica) String() string {
 func (*ExtentReplica) ProtoMessage() {}
 
 func (x *ExtentReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[10]
+	mi := &file_extent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1195,7 @@ func (x *ExtentReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentReplica.ProtoReflect.Descriptor instead.
 func (*ExtentReplica) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{10}
+	return file_extent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExtentReplica) GetClaim() *ExtentClaim {
@@ -1200,7 +1272,7 @@ type ExtentLogEntry struct {
 
 func (x *ExtentLogEntry) Reset() {
 	*x = ExtentLogEntry{}
-	mi := &file_extent_proto_msgTypes[11]
+	mi := &file_extent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1284,7 @@ func (x *ExtentLogEntry) String() string {
 func (*ExtentLogEntry) ProtoMessage() {}
 
 func (x *ExtentLogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[11]
+	mi := &file_extent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1297,7 @@ func (x *ExtentLogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentLogEntry.ProtoReflect.Descriptor instead.
 func (*ExtentLogEntry) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{11}
+	return file_extent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExtentLogEntry) GetClaim() *ExtentClaim {
@@ -1261,7 +1333,7 @@ type ExtentStoreState struct {
 
 func (x *ExtentStoreState) Reset() {
 	*x = ExtentStoreState{}
-	mi := &file_extent_proto_msgTypes[12]
+	mi := &file_extent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1345,7 @@ func (x *ExtentStoreState) String() string {
 func (*ExtentStoreState) ProtoMessage() {}
 
 func (x *ExtentStoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[12]
+	mi := &file_extent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1358,7 @@ func (x *ExtentStoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentStoreState.ProtoReflect.Descriptor instead.
 func (*ExtentStoreState) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{12}
+	return file_extent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExtentStoreState) GetLastSegment() uint64 {
@@ -1353,7 +1425,7 @@ type ExtentStoreIdentity struct {
 
 func (x *ExtentStoreIdentity) Reset() {
 	*x = ExtentStoreIdentity{}
-	mi := &file_extent_proto_msgTypes[13]
+	mi := &file_extent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1437,7 @@ func (x *ExtentStoreIdentity) String() string {
 func (*ExtentStoreIdentity) ProtoMessage() {}
 
 func (x *ExtentStoreIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[13]
+	mi := &file_extent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1450,7 @@ func (x *ExtentStoreIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentStoreIdentity.ProtoReflect.Descriptor instead.
 func (*ExtentStoreIdentity) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{13}
+	return file_extent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExtentStoreIdentity) GetFormatVersion() uint32 {
@@ -1421,7 +1493,7 @@ type ExtentCatchUps struct {
 
 func (x *ExtentCatchUps) Reset() {
 	*x = ExtentCatchUps{}
-	mi := &file_extent_proto_msgTypes[14]
+	mi := &file_extent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1505,7 @@ func (x *ExtentCatchUps) String() string {
 func (*ExtentCatchUps) ProtoMessage() {}
 
 func (x *ExtentCatchUps) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[14]
+	mi := &file_extent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1518,7 @@ func (x *ExtentCatchUps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentCatchUps.ProtoReflect.Descriptor instead.
 func (*ExtentCatchUps) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{14}
+	return file_extent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExtentCatchUps) GetDiskIncarnation() uint64 {
@@ -1485,7 +1557,7 @@ type CacheChunk struct {
 
 func (x *CacheChunk) Reset() {
 	*x = CacheChunk{}
-	mi := &file_extent_proto_msgTypes[15]
+	mi := &file_extent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1569,7 @@ func (x *CacheChunk) String() string {
 func (*CacheChunk) ProtoMessage() {}
 
 func (x *CacheChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[15]
+	mi := &file_extent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1582,7 @@ func (x *CacheChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheChunk.ProtoReflect.Descriptor instead.
 func (*CacheChunk) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{15}
+	return file_extent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CacheChunk) GetPosition() uint64 {
@@ -1589,7 +1661,7 @@ type CacheState struct {
 
 func (x *CacheState) Reset() {
 	*x = CacheState{}
-	mi := &file_extent_proto_msgTypes[16]
+	mi := &file_extent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1673,7 @@ func (x *CacheState) String() string {
 func (*CacheState) ProtoMessage() {}
 
 func (x *CacheState) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[16]
+	mi := &file_extent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1686,7 @@ func (x *CacheState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheState.ProtoReflect.Descriptor instead.
 func (*CacheState) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{16}
+	return file_extent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CacheState) GetEndPosition() uint64 {
@@ -1649,7 +1721,7 @@ type CacheRecord struct {
 
 func (x *CacheRecord) Reset() {
 	*x = CacheRecord{}
-	mi := &file_extent_proto_msgTypes[17]
+	mi := &file_extent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1733,7 @@ func (x *CacheRecord) String() string {
 func (*CacheRecord) ProtoMessage() {}
 
 func (x *CacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[17]
+	mi := &file_extent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1746,7 @@ func (x *CacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheRecord.ProtoReflect.Descriptor instead.
 func (*CacheRecord) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{17}
+	return file_extent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CacheRecord) GetFragment() uint64 {
@@ -1701,7 +1773,7 @@ type CacheRecords struct {
 
 func (x *CacheRecords) Reset() {
 	*x = CacheRecords{}
-	mi := &file_extent_proto_msgTypes[18]
+	mi := &file_extent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1785,7 @@ func (x *CacheRecords) String() string {
 func (*CacheRecords) ProtoMessage() {}
 
 func (x *CacheRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[18]
+	mi := &file_extent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1798,7 @@ func (x *CacheRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheRecords.ProtoReflect.Descriptor instead.
 func (*CacheRecords) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{18}
+	return file_extent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CacheRecords) GetRecords() []*CacheRecord {
@@ -1770,7 +1842,7 @@ const file_extent_proto_rawDesc = "" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x1c\n" +
 	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x12#\n" +
 	"\x05class\x18\x03 \x01(\x0e2\r.roamfs.ClassR\x05class\x12)\n" +
-	"\x10headroom_percent\x18\x04 \x01(\rR\x0fheadroomPercent\"\xd3\x01\n" +
+	"\x10headroom_percent\x18\x04 \x01(\rR\x0fheadroomPercent\"\x85\x02\n" +
 	"\n" +
 	"ExtentRead\x12&\n" +
 	"\x06extent\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x1f\n" +
@@ -1780,7 +1852,11 @@ const file_extent_proto_rawDesc = "" +
 	"\x05class\x18\x04 \x01(\x0e2\r.roamfs.ClassR\x05class\x12\x19\n" +
 	"\bis_hedge\x18\x05 \x01(\bR\aisHedge\x12\x1f\n" +
 	"\vis_explicit\x18\x06 \x01(\bR\n" +
-	"isExplicit\":\n" +
+	"isExplicit\x120\n" +
+	"\aexcerpt\x18\x82\x01 \x01(\v2\x15.roamfs.ExtentExcerptR\aexcerpt\"O\n" +
+	"\rExtentExcerpt\x12&\n" +
+	"\x06source\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06source\x12\x16\n" +
+	"\x06bounds\x18\x02 \x03(\rR\x06bounds\":\n" +
 	"\vExtentBatch\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\"j\n" +
 	"\x0eExtentListLogs\x121\n" +
@@ -1801,7 +1877,7 @@ const file_extent_proto_rawDesc = "" +
 	"\x0fcopied_versions\x18\x06 \x03(\v2).roamfs.ExtentLogPage.CopiedVersionsEntryR\x0ecopiedVersions\x1aA\n" +
 	"\x13CopiedVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xad\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd3\x03\n" +
 	"\x0eExtentResponse\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.roamfs.ExtentCodeR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x129\n" +
@@ -1818,7 +1894,8 @@ const file_extent_proto_rawDesc = "" +
 	"\x11cache_limit_bytes\x18\t \x01(\x03R\x0fcacheLimitBytes\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\n" +
-	" \x01(\bR\tisRefused\x12\x1c\n" +
+	" \x01(\bR\tisRefused\x12$\n" +
+	"\ris_compressed\x18\x82\x01 \x01(\bR\fisCompressed\x12\x1c\n" +
 	"\tchecksums\x18\x0e \x03(\aR\tchecksums\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04data\"]\n" +
 	"\x12ExtentRecordHeader\x12)\n" +
@@ -1914,7 +1991,7 @@ func file_extent_proto_rawDescGZIP() []byte {
 }
 
 var file_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_extent_proto_goTypes = []any{
 	(ExtentCode)(0),             // 0: roamfs.ExtentCode
 	(CacheQueue)(0),             // 1: roamfs.CacheQueue
@@ -1922,61 +1999,64 @@ var file_extent_proto_goTypes = []any{
 	(*ExtentReplicaSet)(nil),    // 3: roamfs.ExtentReplicaSet
 	(*ExtentPut)(nil),           // 4: roamfs.ExtentPut
 	(*ExtentRead)(nil),          // 5: roamfs.ExtentRead
-	(*ExtentBatch)(nil),         // 6: roamfs.ExtentBatch
-	(*ExtentListLogs)(nil),      // 7: roamfs.ExtentListLogs
-	(*ExtentLogCursor)(nil),     // 8: roamfs.ExtentLogCursor
-	(*ExtentLogPage)(nil),       // 9: roamfs.ExtentLogPage
-	(*ExtentResponse)(nil),      // 10: roamfs.ExtentResponse
-	(*ExtentRecordHeader)(nil),  // 11: roamfs.ExtentRecordHeader
-	(*ExtentReplica)(nil),       // 12: roamfs.ExtentReplica
-	(*ExtentLogEntry)(nil),      // 13: roamfs.ExtentLogEntry
-	(*ExtentStoreState)(nil),    // 14: roamfs.ExtentStoreState
-	(*ExtentStoreIdentity)(nil), // 15: roamfs.ExtentStoreIdentity
-	(*ExtentCatchUps)(nil),      // 16: roamfs.ExtentCatchUps
-	(*CacheChunk)(nil),          // 17: roamfs.CacheChunk
-	(*CacheState)(nil),          // 18: roamfs.CacheState
-	(*CacheRecord)(nil),         // 19: roamfs.CacheRecord
-	(*CacheRecords)(nil),        // 20: roamfs.CacheRecords
-	nil,                         // 21: roamfs.ExtentLogPage.CopiedVersionsEntry
-	(*ExtentClaim)(nil),         // 22: roamfs.ExtentClaim
-	(Class)(0),                  // 23: roamfs.Class
-	(*Extent)(nil),              // 24: roamfs.Extent
+	(*ExtentExcerpt)(nil),       // 6: roamfs.ExtentExcerpt
+	(*ExtentBatch)(nil),         // 7: roamfs.ExtentBatch
+	(*ExtentListLogs)(nil),      // 8: roamfs.ExtentListLogs
+	(*ExtentLogCursor)(nil),     // 9: roamfs.ExtentLogCursor
+	(*ExtentLogPage)(nil),       // 10: roamfs.ExtentLogPage
+	(*ExtentResponse)(nil),      // 11: roamfs.ExtentResponse
+	(*ExtentRecordHeader)(nil),  // 12: roamfs.ExtentRecordHeader
+	(*ExtentReplica)(nil),       // 13: roamfs.ExtentReplica
+	(*ExtentLogEntry)(nil),      // 14: roamfs.ExtentLogEntry
+	(*ExtentStoreState)(nil),    // 15: roamfs.ExtentStoreState
+	(*ExtentStoreIdentity)(nil), // 16: roamfs.ExtentStoreIdentity
+	(*ExtentCatchUps)(nil),      // 17: roamfs.ExtentCatchUps
+	(*CacheChunk)(nil),          // 18: roamfs.CacheChunk
+	(*CacheState)(nil),          // 19: roamfs.CacheState
+	(*CacheRecord)(nil),         // 20: roamfs.CacheRecord
+	(*CacheRecords)(nil),        // 21: roamfs.CacheRecords
+	nil,                         // 22: roamfs.ExtentLogPage.CopiedVersionsEntry
+	(*ExtentClaim)(nil),         // 23: roamfs.ExtentClaim
+	(Class)(0),                  // 24: roamfs.Class
+	(*Extent)(nil),              // 25: roamfs.Extent
 }
 var file_extent_proto_depIdxs = []int32{
 	4,  // 0: roamfs.ExtentRequest.put:type_name -> roamfs.ExtentPut
 	5,  // 1: roamfs.ExtentRequest.read:type_name -> roamfs.ExtentRead
 	5,  // 2: roamfs.ExtentRequest.warm:type_name -> roamfs.ExtentRead
-	6,  // 3: roamfs.ExtentRequest.touch:type_name -> roamfs.ExtentBatch
-	6,  // 4: roamfs.ExtentRequest.inspect:type_name -> roamfs.ExtentBatch
-	7,  // 5: roamfs.ExtentRequest.list_logs:type_name -> roamfs.ExtentListLogs
-	20, // 6: roamfs.ExtentRequest.cache_records:type_name -> roamfs.CacheRecords
+	7,  // 3: roamfs.ExtentRequest.touch:type_name -> roamfs.ExtentBatch
+	7,  // 4: roamfs.ExtentRequest.inspect:type_name -> roamfs.ExtentBatch
+	8,  // 5: roamfs.ExtentRequest.list_logs:type_name -> roamfs.ExtentListLogs
+	21, // 6: roamfs.ExtentRequest.cache_records:type_name -> roamfs.CacheRecords
 	5,  // 7: roamfs.ExtentRequest.read_stored:type_name -> roamfs.ExtentRead
 	5,  // 8: roamfs.ExtentRequest.locate:type_name -> roamfs.ExtentRead
-	6,  // 9: roamfs.ExtentRequest.suggest_audit:type_name -> roamfs.ExtentBatch
+	7,  // 9: roamfs.ExtentRequest.suggest_audit:type_name -> roamfs.ExtentBatch
 	3,  // 10: roamfs.ExtentRequest.replica_set:type_name -> roamfs.ExtentReplicaSet
-	22, // 11: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
-	23, // 12: roamfs.ExtentPut.class:type_name -> roamfs.Class
-	24, // 13: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
-	23, // 14: roamfs.ExtentRead.class:type_name -> roamfs.Class
-	22, // 15: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
-	8,  // 16: roamfs.ExtentListLogs.cursors:type_name -> roamfs.ExtentLogCursor
-	22, // 17: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
-	8,  // 18: roamfs.ExtentLogPage.cursor:type_name -> roamfs.ExtentLogCursor
-	21, // 19: roamfs.ExtentLogPage.copied_versions:type_name -> roamfs.ExtentLogPage.CopiedVersionsEntry
-	0,  // 20: roamfs.ExtentResponse.code:type_name -> roamfs.ExtentCode
-	3,  // 21: roamfs.ExtentResponse.replica_set:type_name -> roamfs.ExtentReplicaSet
-	9,  // 22: roamfs.ExtentResponse.pages:type_name -> roamfs.ExtentLogPage
-	22, // 23: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
-	22, // 24: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
-	22, // 25: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
-	8,  // 26: roamfs.ExtentStoreIdentity.ancestors:type_name -> roamfs.ExtentLogCursor
-	1,  // 27: roamfs.CacheChunk.queue:type_name -> roamfs.CacheQueue
-	19, // 28: roamfs.CacheRecords.records:type_name -> roamfs.CacheRecord
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	23, // 11: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
+	24, // 12: roamfs.ExtentPut.class:type_name -> roamfs.Class
+	25, // 13: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
+	24, // 14: roamfs.ExtentRead.class:type_name -> roamfs.Class
+	6,  // 15: roamfs.ExtentRead.excerpt:type_name -> roamfs.ExtentExcerpt
+	25, // 16: roamfs.ExtentExcerpt.source:type_name -> roamfs.Extent
+	23, // 17: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
+	9,  // 18: roamfs.ExtentListLogs.cursors:type_name -> roamfs.ExtentLogCursor
+	23, // 19: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
+	9,  // 20: roamfs.ExtentLogPage.cursor:type_name -> roamfs.ExtentLogCursor
+	22, // 21: roamfs.ExtentLogPage.copied_versions:type_name -> roamfs.ExtentLogPage.CopiedVersionsEntry
+	0,  // 22: roamfs.ExtentResponse.code:type_name -> roamfs.ExtentCode
+	3,  // 23: roamfs.ExtentResponse.replica_set:type_name -> roamfs.ExtentReplicaSet
+	10, // 24: roamfs.ExtentResponse.pages:type_name -> roamfs.ExtentLogPage
+	23, // 25: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
+	23, // 26: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
+	23, // 27: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
+	9,  // 28: roamfs.ExtentStoreIdentity.ancestors:type_name -> roamfs.ExtentLogCursor
+	1,  // 29: roamfs.CacheChunk.queue:type_name -> roamfs.CacheQueue
+	20, // 30: roamfs.CacheRecords.records:type_name -> roamfs.CacheRecord
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_extent_proto_init() }
@@ -1998,14 +2078,14 @@ func file_extent_proto_init() {
 		(*ExtentRequest_Locate)(nil),
 		(*ExtentRequest_SuggestAudit)(nil),
 	}
-	file_extent_proto_msgTypes[12].OneofWrappers = []any{}
+	file_extent_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_extent_proto_rawDesc), len(file_extent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -257,8 +257,12 @@ type StoredWorkingSet struct {
 	Name    []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Content []byte                 `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
 	// directory is set in a log command, and sequence orders the rows of one directory.
-	Directory     uint64 `protobuf:"fixed64,3,opt,name=directory,proto3" json:"directory,omitempty"`
-	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Directory uint64 `protobuf:"fixed64,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	Sequence  uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// accepts_outdated, in a question, lets the sender's site answer from its cache whatever the age.
+	AcceptsOutdated bool `protobuf:"varint,5,opt,name=accepts_outdated,json=acceptsOutdated,proto3" json:"accepts_outdated,omitempty"`
+	// is_only, in a set that is pushed without a question, states that directory has no other.
+	IsOnly        bool `protobuf:"varint,6,opt,name=is_only,json=isOnly,proto3" json:"is_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +325,20 @@ func (x *StoredWorkingSet) GetSequence() uint64 {
 	return 0
 }
 
+func (x *StoredWorkingSet) GetAcceptsOutdated() bool {
+	if x != nil {
+		return x.AcceptsOutdated
+	}
+	return false
+}
+
+func (x *StoredWorkingSet) GetIsOnly() bool {
+	if x != nil {
+		return x.IsOnly
+	}
+	return false
+}
+
 // WorkingSet lists what a group of processes used after it opened a file, in the order of first use.
 type WorkingSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -381,7 +399,9 @@ type WorkingSetMember struct {
 	Parent uint64                 `protobuf:"fixed64,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	Name   []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// inline_length is that of a file whose content was used.
-	InlineLength  uint32 `protobuf:"varint,4,opt,name=inline_length,json=inlineLength,proto3" json:"inline_length,omitempty"`
+	InlineLength uint32 `protobuf:"varint,4,opt,name=inline_length,json=inlineLength,proto3" json:"inline_length,omitempty"`
+	// slices are those that the file had. Only the first files of a set have them.
+	Slices        []*Slice `protobuf:"bytes,5,rep,name=slices,proto3" json:"slices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,15 +464,24 @@ func (x *WorkingSetMember) GetInlineLength() uint32 {
 	return 0
 }
 
-// WorkingSetAccess is the use of a member or, if blocks is not 0, of 64 KiB blocks in one MiB of it.
+func (x *WorkingSetMember) GetSlices() []*Slice {
+	if x != nil {
+		return x.Slices
+	}
+	return nil
+}
+
+// WorkingSetAccess is the use of a member or, with pages or blocks, of a part of one MiB of it.
 type WorkingSetAccess struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	MemberIndex uint32                 `protobuf:"varint,1,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
 	UnitIndex   uint64                 `protobuf:"varint,2,opt,name=unit_index,json=unitIndex,proto3" json:"unit_index,omitempty"`
-	// blocks has one bit per block of the unit.
+	// blocks has one bit for each 64 KiB of the unit that were all used. Format 3 has no pages.
 	Blocks uint32 `protobuf:"varint,3,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	// weight rises with each recording that has the access, and falls with each that lacks it.
-	Weight        uint32 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	Weight uint32 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	// pages has one bit for each other used 4 KiB of the unit, from the lowest bit of the first byte. Trailing zeros are omitted.
+	Pages         []byte `protobuf:"bytes,5,opt,name=pages,proto3" json:"pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,11 +544,18 @@ func (x *WorkingSetAccess) GetWeight() uint32 {
 	return 0
 }
 
+func (x *WorkingSetAccess) GetPages() []byte {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
 var File_prefetch_proto protoreflect.FileDescriptor
 
 const file_prefetch_proto_rawDesc = "" +
 	"\n" +
-	"\x0eprefetch.proto\x12\x06roamfs\"\x81\x02\n" +
+	"\x0eprefetch.proto\x12\x06roamfs\x1a\x0efragment.proto\"\x81\x02\n" +
 	"\x04Load\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12.\n" +
 	"\x13known_data_versions\x18\x02 \x03(\x04R\x11knownDataVersions\x12\x1f\n" +
@@ -539,27 +575,31 @@ const file_prefetch_proto_rawDesc = "" +
 	"\fLinkEstimate\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\"\n" +
 	"\rround_trip_ns\x18\x02 \x01(\x03R\vroundTripNs\x12(\n" +
-	"\x10bytes_per_second\x18\x03 \x01(\x03R\x0ebytesPerSecond\"z\n" +
+	"\x10bytes_per_second\x18\x03 \x01(\x03R\x0ebytesPerSecond\"\xbe\x01\n" +
 	"\x10StoredWorkingSet\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1c\n" +
 	"\tdirectory\x18\x03 \x01(\x06R\tdirectory\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"v\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12)\n" +
+	"\x10accepts_outdated\x18\x05 \x01(\bR\x0facceptsOutdated\x12\x17\n" +
+	"\ais_only\x18\x06 \x01(\bR\x06isOnly\"v\n" +
 	"\n" +
 	"WorkingSet\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.roamfs.WorkingSetMemberR\amembers\x124\n" +
-	"\baccesses\x18\x02 \x03(\v2\x18.roamfs.WorkingSetAccessR\baccesses\"s\n" +
+	"\baccesses\x18\x02 \x03(\v2\x18.roamfs.WorkingSetAccessR\baccesses\"\x9a\x01\n" +
 	"\x10WorkingSetMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12#\n" +
-	"\rinline_length\x18\x04 \x01(\rR\finlineLength\"\x84\x01\n" +
+	"\rinline_length\x18\x04 \x01(\rR\finlineLength\x12%\n" +
+	"\x06slices\x18\x05 \x03(\v2\r.roamfs.SliceR\x06slices\"\x9a\x01\n" +
 	"\x10WorkingSetAccess\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x1d\n" +
 	"\n" +
 	"unit_index\x18\x02 \x01(\x04R\tunitIndex\x12\x16\n" +
 	"\x06blocks\x18\x03 \x01(\rR\x06blocks\x12\x16\n" +
-	"\x06weight\x18\x04 \x01(\rR\x06weightB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	"\x06weight\x18\x04 \x01(\rR\x06weight\x12\x14\n" +
+	"\x05pages\x18\x05 \x01(\fR\x05pagesB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_prefetch_proto_rawDescOnce sync.Once
@@ -582,15 +622,17 @@ var file_prefetch_proto_goTypes = []any{
 	(*WorkingSet)(nil),       // 4: roamfs.WorkingSet
 	(*WorkingSetMember)(nil), // 5: roamfs.WorkingSetMember
 	(*WorkingSetAccess)(nil), // 6: roamfs.WorkingSetAccess
+	(*Slice)(nil),            // 7: roamfs.Slice
 }
 var file_prefetch_proto_depIdxs = []int32{
 	5, // 0: roamfs.WorkingSet.members:type_name -> roamfs.WorkingSetMember
 	6, // 1: roamfs.WorkingSet.accesses:type_name -> roamfs.WorkingSetAccess
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	7, // 2: roamfs.WorkingSetMember.slices:type_name -> roamfs.Slice
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_prefetch_proto_init() }
@@ -598,6 +640,7 @@ func file_prefetch_proto_init() {
 	if File_prefetch_proto != nil {
 		return
 	}
+	file_fragment_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -50,7 +50,7 @@ func (fetcher *fetcher) warmBlocks(ctx context.Context, warm *pb.ExtentRead) (wa
 	var wanBytes atomic.Int64
 	var isRefused atomic.Bool
 	err := fetcher.runWithBudget(ctx, extent, blocks, warm.Class, func() error {
-		return fetcher.visitPieces(ctx, fetcher.planPieces(extent, blocks, warm.Class, purpose, true), func(ctx context.Context, part piece) error {
+		return fetcher.visitPieces(ctx, fetcher.planPieces(warm, blocks, purpose, true), func(ctx context.Context, part piece) error {
 			if part.fetch == nil {
 				return nil
 			}

@@ -49,7 +49,9 @@ type fetcher struct {
 
 // fetch is one transfer of at most maxFetchBlockCount blocks.
 type fetch struct {
-	extent   *pb.Extent
+	extent *pb.Extent
+	// excerpt is that of pb.ExtentRead.
+	excerpt  *pb.ExtentExcerpt
 	blocks   block.Range
 	priority *gateway.Priority
 	cancel   context.CancelFunc
@@ -91,13 +93,13 @@ func newFetcher(service *Service) *fetcher {
 
 // readBlocks fills run. It returns as soon as the bytes have arrived, before they are cached. It adds the
 // bytes of the fetches that it has started to wanBytes.
-func (fetcher *fetcher) readBlocks(ctx context.Context, extent *pb.Extent, run block.Run, class pb.Class, wanBytes *atomic.Int64) error {
+func (fetcher *fetcher) readBlocks(ctx context.Context, read *pb.ExtentRead, run block.Run, wanBytes *atomic.Int64) error {
 	fetcher.lastRead.Store(int64(clock.Now()))
-	if fetcher.readCache(extent, run) {
+	if fetcher.readCache(read.Extent, run) {
 		return nil
 	}
-	return fetcher.runWithBudget(ctx, extent, run.GetRange(), class, func() error {
-		return fetcher.fillRun(ctx, extent, run, class, true, wanBytes)
+	return fetcher.runWithBudget(ctx, read.Extent, run.GetRange(), read.Class, func() error {
+		return fetcher.fillRun(ctx, read, run, true, wanBytes)
 	})
 }
 
@@ -110,8 +112,8 @@ func (fetcher *fetcher) readCache(extent *pb.Extent, run block.Run) (isHit bool)
 	return isHit
 }
 
-func (fetcher *fetcher) fillRun(ctx context.Context, extent *pb.Extent, run block.Run, class pb.Class, useCache bool, wanBytes *atomic.Int64) error {
-	return fetcher.visitPieces(ctx, fetcher.planPieces(extent, run.GetRange(), class, cache.Read, useCache), func(ctx context.Context, part piece) error {
+func (fetcher *fetcher) fillRun(ctx context.Context, read *pb.ExtentRead, run block.Run, useCache bool, wanBytes *atomic.Int64) error {
+	return fetcher.visitPieces(ctx, fetcher.planPieces(read, run.GetRange(), cache.Read, useCache), func(ctx context.Context, part piece) error {
 		target := run.Slice(part.blocks)
 		if part.fetch != nil {
 			err := part.fetch.waitFor(ctx, part.fetch.isReceived)
@@ -123,8 +125,8 @@ func (fetcher *fetcher) fillRun(ctx context.Context, extent *pb.Extent, run bloc
 			}
 			return err
 		}
-		if !fetcher.readCache(extent, target) {
-			return fetcher.fillRun(ctx, extent, target, class, false, wanBytes)
+		if !fetcher.readCache(read.Extent, target) {
+			return fetcher.fillRun(ctx, read, target, false, wanBytes)
 		}
 		return nil
 	})
@@ -143,7 +145,8 @@ func (fetcher *fetcher) runWithBudget(ctx context.Context, extent *pb.Extent, bl
 
 // planPieces divides blocks into cached ranges and ranges of fetches, which it joins or starts. The
 // caller must pass the result to visitPieces.
-func (fetcher *fetcher) planPieces(extent *pb.Extent, blocks block.Range, class pb.Class, purpose cache.Purpose, useCache bool) []piece {
+func (fetcher *fetcher) planPieces(read *pb.ExtentRead, blocks block.Range, purpose cache.Purpose, useCache bool) []piece {
+	extent, class := read.Extent, read.Class
 	fetcher.mutex.Lock()
 	defer fetcher.mutex.Unlock()
 	isPresent := fetcher.service.cache.GetPresence(extent, blocks)
@@ -163,7 +166,7 @@ func (fetcher *fetcher) planPieces(extent *pb.Extent, blocks block.Range, class 
 	for index := range pieces {
 		part := &pieces[index]
 		if part.isInitiator {
-			part.fetch = fetcher.startFetchLocked(extent, part.blocks, class)
+			part.fetch = fetcher.startFetchLocked(read, part.blocks)
 		}
 		if part.fetch != nil {
 			part.fetch.addWaiterLocked(part.blocks, class, purpose)
@@ -216,11 +219,11 @@ func (fetcher *fetcher) visitPieces(ctx context.Context, pieces []piece, visit f
 	return group.Wait()
 }
 
-func (fetcher *fetcher) startFetchLocked(extent *pb.Extent, blocks block.Range, class pb.Class) *fetch {
-	service, id := fetcher.service, block.GetID(extent)
+func (fetcher *fetcher) startFetchLocked(read *pb.ExtentRead, blocks block.Range) *fetch {
+	service, id := fetcher.service, block.GetID(read.Extent)
 	ctx, cancel := context.WithCancel(service.ctx)
 	started := &fetch{
-		extent: extent, blocks: blocks, priority: gateway.NewPriority(class), cancel: cancel,
+		extent: read.Extent, excerpt: read.Excerpt, blocks: blocks, priority: gateway.NewPriority(read.Class), cancel: cancel,
 		isReceived: make(chan struct{}), isCached: make(chan struct{}),
 	}
 	fetcher.fetches[id] = append(fetcher.fetches[id], started)
@@ -282,6 +285,13 @@ func (fetcher *fetcher) removeFetchLocked(removed *fetch) {
 	if len(fetcher.fetches[id]) == 0 {
 		delete(fetcher.fetches, id)
 	}
+}
+
+// buildRead returns the description of the fetch's blocks, in its current class.
+func (awaited *fetch) buildRead() *pb.ExtentRead {
+	read := extentrpc.NewRead(awaited.extent, awaited.blocks, awaited.priority.GetClass())
+	read.Excerpt = awaited.excerpt
+	return read
 }
 
 // waitFor returns the result of the fetch once event, which is isReceived or isCached, is closed.

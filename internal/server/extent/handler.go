@@ -111,9 +111,9 @@ func (service *Service) handleNodeRequest(ctx context.Context, request *pb.Exten
 	case *pb.ExtentRequest_ListLogs:
 		return service.handleListLogs(kind.ListLogs)
 	case *pb.ExtentRequest_ReadStored:
-		return respondWithBlocks(kind.ReadStored, func(run block.Run) error { return service.readStoredCopy(kind.ReadStored.Extent, run) })
+		return respondWithBlocks(kind.ReadStored, func(run block.Run) error { return service.readStored(kind.ReadStored, run) })
 	case *pb.ExtentRequest_Locate:
-		_, err := respondWithBlocks(kind.Locate, func(run block.Run) error { return service.readStoredCopy(kind.Locate.Extent, run) })
+		_, err := respondWithBlocks(kind.Locate, func(run block.Run) error { return service.readStored(kind.Locate, run) })
 		return extentrpc.Response{}, err
 	case *pb.ExtentRequest_SuggestAudit:
 		return extentrpc.Response{}, service.handleSuggestAudit(kind.SuggestAudit.GetClaims())
@@ -264,6 +264,9 @@ func (service *Service) readStoredCopy(extent *pb.Extent, run block.Run) error {
 
 // readAnyCopy fills run from this node's replica or cache, a sibling replica or another site.
 func (service *Service) readAnyCopy(ctx context.Context, read *pb.ExtentRead, run block.Run, wanBytes *atomic.Int64) error {
+	if read.Excerpt != nil {
+		return service.readExcerpt(ctx, read, run, wanBytes)
+	}
 	err := service.useReplica(read.Extent, run)
 	if err == nil || errors.Is(err, store.ErrConflict) {
 		return err
@@ -271,7 +274,7 @@ func (service *Service) readAnyCopy(ctx context.Context, read *pb.ExtentRead, ru
 	if read.IsHedge {
 		return extentrpc.NewUnavailableError(err)
 	}
-	err = service.fetcher.readBlocks(ctx, read.Extent, run, read.Class, wanBytes)
+	err = service.fetcher.readBlocks(ctx, read, run, wanBytes)
 	if !errors.Is(err, extentrpc.ErrCorrupt) || len(run.Checksums) == 1 {
 		return err
 	}
@@ -292,11 +295,14 @@ func (service *Service) handleWarm(ctx context.Context, read *pb.ExtentRead) (wa
 	if err := extentrpc.ValidateRead(read, fragment.MaxExtentLength/block.Size); err != nil {
 		return warmResult{}, err
 	}
-	if _, err := service.store.GetReplica(block.GetID(read.Extent)); !errors.Is(err, extentrpc.ErrNotFound) {
+	if _, err := service.store.GetReplica(block.GetID(extentrpc.GetStoredExtent(read))); !errors.Is(err, extentrpc.ErrNotFound) {
 		if err == nil && read.IsExplicit {
-			err = service.store.RecordUse(block.GetID(read.Extent))
+			err = service.store.RecordUse(block.GetID(extentrpc.GetStoredExtent(read)))
 		}
 		return warmResult{}, err
+	}
+	if read.Excerpt != nil && service.hasCachedSource(read.Excerpt) {
+		return warmResult{}, nil
 	}
 	return service.fetcher.warmBlocks(ctx, read)
 }

@@ -29,7 +29,16 @@ type Gateway interface {
 
 // handleWANCall is the gateway.CallHandler of transport.ServiceExtent.
 func (service *Service) handleWANCall(ctx context.Context, _ uint32, request []byte) (transport.Payload, error) {
-	return service.serveRequest(ctx, request, service.handleSiteRequest), nil
+	return service.serveRequest(ctx, request, service.handleRemoteRequest), nil
+}
+
+// handleRemoteRequest compresses the blocks that a reader at another site needs. Those of a move do not repay the gateway's time.
+func (service *Service) handleRemoteRequest(ctx context.Context, request *pb.ExtentRequest) (extentrpc.Response, error) {
+	response, err := service.handleSiteRequest(ctx, request)
+	if read := request.GetReadStored(); err == nil && read != nil && read.Class != pb.Class_CLASS_MIGRATION {
+		response = extentrpc.CompressBlocks(response)
+	}
+	return response, err
 }
 
 // handleSiteRequest answers for the whole site. It never calls another site.
@@ -123,7 +132,7 @@ func (service *Service) checkRemoval(site uint32) error {
 }
 
 func (service *Service) receiveFromSite(ctx context.Context, site uint32, active *fetch) error {
-	request := extentrpc.NewReadStoredRequest(extentrpc.NewRead(active.extent, active.blocks, active.priority.GetClass()))
+	request := extentrpc.NewReadStoredRequest(active.buildRead())
 	received, err := service.callSite(ctx, site, active.priority, request)
 	if err == nil {
 		active.run, active.isFromWAN = received.GetRun(active.blocks.First), site != service.config.Site
@@ -137,7 +146,7 @@ func (service *Service) locateCopy(ctx context.Context, active *fetch, hasTimeou
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sites := slices.DeleteFunc(slices.Clone(service.config.Sites()), func(site uint32) bool { return site == active.extent.Site })
-	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Locate{Locate: extentrpc.NewRead(active.extent, active.blocks, active.priority.GetClass())}}
+	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Locate{Locate: active.buildRead()}}
 	type locateResult struct {
 		site uint32
 		err  error

@@ -106,8 +106,8 @@ func (client *Client) CallHolder(ctx context.Context, request *pb.ExtentRequest,
 // callAnyVoter asks the voters in order until one succeeds. It asks the next one when the previous
 // one fails or stalls and, for a demand read, also when that one is suspect or slow.
 func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (extentrpc.Response, error) {
-	id, pingTimeout := block.GetID(call.read.Extent), call.getPingTimeout()
-	set := client.GetReplicas(call.read.Extent)
+	stored := extentrpc.GetStoredExtent(call.read)
+	id, pingTimeout, set := block.GetID(stored), call.getPingTimeout(), client.GetReplicas(stored)
 	nodes := client.moveSuspectsLast(extentrpc.MoveLast(extentrpc.OrderVoters(set, id), client.config.Shards.IsDegraded), pingTimeout)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -66,6 +66,9 @@ func DecodeResponse(request *pb.ExtentRequest, buffer []byte) (Response, error) 
 	if err := decodeError(received.ExtentResponse); err != nil {
 		return Response{}, err
 	}
+	if received.IsCompressed {
+		return decompressBlocks(request.GetReadStored(), received)
+	}
 	var expectedCount int
 	switch kind := request.Kind.(type) {
 	case *pb.ExtentRequest_Read:
@@ -129,6 +132,9 @@ func ValidateRead(read *pb.ExtentRead, maxBlockCount uint32) error {
 	}
 	if _, isKnown := pb.Class_name[int32(read.Class)]; !isKnown {
 		return fmt.Errorf("%w: unknown class %d", ErrInvalid, read.Class)
+	}
+	if read.Excerpt != nil {
+		return validateExcerpt(read)
 	}
 	return nil
 }

@@ -1,0 +1,119 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
+)
+
+const (
+	// minExcerptGap is the shortest distance between two ranges of an excerpt. It bounds their number.
+	minExcerptGap = 2 << 10
+	// An excerpt replaces its blocks only if it saves 1/minExcerptSavingDivisor of them, because it serves no other read.
+	minExcerptSavingDivisor = 4
+)
+
+// LoadRanges counts the bytes that cross the WAN only without load.IsForMount.
+func (source prefetchSource) LoadRanges(ctx context.Context, load prefetch.RangeLoad, class pb.Class) int64 {
+	var wanBytes atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(maxBackgroundConcurrency)
+	for _, span := range listSpans(load.File.Slices, load.Ranges) {
+		covering, coveringLength := block.ListCoveringRanges(span.Bounds), int64(0)
+		for _, blocks := range covering {
+			coveringLength += blocks.GetLength(span.Source.Length)
+		}
+		if load.IsExact && int64(block.DeriveExtent(span).Length) <= coveringLength-coveringLength/minExcerptSavingDivisor {
+			group.Go(func() error { return source.loadExcerpt(ctx, load, span, class, &wanBytes) })
+			continue
+		}
+		for _, blocks := range covering {
+			slice := &pb.Slice{Extent: span.Source, ExtentOffset: uint32(blocks.GetOffset()), Length: uint32(blocks.GetLength(span.Source.Length))}
+			group.Go(func() error { return source.loadSlice(ctx, load, slice, class, &wanBytes) })
+		}
+	}
+	_ = group.Wait()
+	return wanBytes.Load()
+}
+
+// getReadClass returns the class in which to read extent into the mount. At the own site, that only selects the shorter timeouts.
+func (source prefetchSource) getReadClass(extent *pb.Extent, class pb.Class) pb.Class {
+	if extent.Site == source.volume.GetSite() {
+		return pb.Class_CLASS_DEMAND
+	}
+	return class
+}
+
+func (source prefetchSource) loadSlice(ctx context.Context, load prefetch.RangeLoad, slice *pb.Slice, class pb.Class, wanBytes *atomic.Int64) error {
+	volume, file := source.volume, load.File.Id
+	if load.IsForMount {
+		volume.blocks.Load(file, slice, source.getReadClass(slice.Extent, class))
+		return nil
+	}
+	claim := &pb.ExtentClaim{Extent: slice.Extent, File: file}
+	byteCount, err := volume.config.Connection.GetExtentClient().Warm(volume.countTraffic(ctx, file), claim, slice.ExtentOffset, slice.Length, class)
+	wanBytes.Add(byteCount)
+	return err
+}
+
+func (source prefetchSource) loadExcerpt(ctx context.Context, load prefetch.RangeLoad, excerpt *pb.ExtentExcerpt, class pb.Class, wanBytes *atomic.Int64) error {
+	volume, file := source.volume, load.File.Id
+	if !volume.blocks.AddExcerpt(excerpt) {
+		return nil
+	}
+	if load.IsForMount {
+		volume.blocks.LoadExcerpt(file, excerpt, source.getReadClass(excerpt.Source, class))
+		return nil
+	}
+	byteCount, err := volume.config.Connection.GetExtentClient().WarmExcerpt(volume.countTraffic(ctx, file), excerpt, class)
+	wanBytes.Add(byteCount)
+	return err
+}
+
+// listSpans returns the bytes that the ranges of a file have in each block.ExcerptSpan of its extents. A file that was written
+// with seeks has many short slices of few extents. It omits invalid slices, which a working set may have.
+func listSpans(fileSlices []*pb.Slice, ranges []prefetch.Range) (spans []*pb.ExtentExcerpt) {
+	var clipped []*pb.Slice
+	for _, part := range ranges {
+		clipped = append(clipped, fragment.ClipSlices(fileSlices, part.Start, part.End)...)
+	}
+	clipped = slices.DeleteFunc(clipped, func(slice *pb.Slice) bool {
+		return extentrpc.ValidateByteRange(slice.Extent, slice.ExtentOffset, int64(slice.Length)) != nil
+	})
+	slices.SortFunc(clipped, func(a, b *pb.Slice) int {
+		return cmp.Or(cmp.Compare(a.Extent.Mount, b.Extent.Mount), cmp.Compare(a.Extent.Sequence, b.Extent.Sequence), cmp.Compare(a.ExtentOffset, b.ExtentOffset))
+	})
+	for _, slice := range clipped {
+		for start, end := slice.ExtentOffset, slice.ExtentOffset+slice.Length; start < end; {
+			spanEnd := min(end, (start/block.ExcerptSpan+1)*block.ExcerptSpan)
+			spans, start = appendSpanRange(spans, slice.Extent, start, spanEnd), spanEnd
+		}
+	}
+	return spans
+}
+
+// appendSpanRange adds a range that lies in one span, and starts at or after all earlier ones of extent.
+func appendSpanRange(spans []*pb.ExtentExcerpt, extent *pb.Extent, start, end uint32) []*pb.ExtentExcerpt {
+	if len(spans) > 0 {
+		last := spans[len(spans)-1]
+		lastEnd := &last.Bounds[len(last.Bounds)-1]
+		switch isSameSpan := block.IsSameCopy(last.Source, extent) && last.Bounds[0]/block.ExcerptSpan == start/block.ExcerptSpan && last.Bounds[0] <= start; {
+		case isSameSpan && start < *lastEnd+minExcerptGap:
+			*lastEnd = max(*lastEnd, end)
+			return spans
+		case isSameSpan:
+			last.Bounds = append(last.Bounds, start, end)
+			return spans
+		}
+	}
+	return append(spans, &pb.ExtentExcerpt{Source: extent, Bounds: []uint32{start, end}})
+}
