@@ -124,6 +124,10 @@ func checkScale(scale float64) error {
 	return nil
 }
 
+func (o SuiteOptions) getRooflineSeconds(byteCount int64) float64 {
+	return roundValue((o.Link.GetTransmissionTime(byteCount) + rooflineRoundTrips*o.Link.RTT).Seconds())
+}
+
 func (o SuiteOptions) isSelected(name string) bool {
 	return len(o.Names) == 0 || slices.Contains(o.Names, name)
 }
@@ -173,7 +177,7 @@ func (l Launcher) RunShapes(ctx context.Context, options SuiteOptions) (*SuiteRe
 			if err != nil {
 				return err
 			}
-			result.RooflineSeconds = roundValue((options.Link.GetTransmissionTime(result.Bytes) + rooflineRoundTrips*options.Link.RTT).Seconds())
+			result.RooflineSeconds = options.getRooflineSeconds(result.Bytes)
 			report.Results = append(report.Results, result)
 		}
 		return nil
