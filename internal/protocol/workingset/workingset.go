@@ -23,9 +23,10 @@ const (
 	// A new access survives one recording without it, and a recurring one two.
 	initialWeight = 2
 	maxWeight     = 3
-	// The files whose pages come within the first locatedBytes of a set are stored with their slices, if they have at most
-	// MaxSliceCount. A replay requests those pages without waiting for the inodes, which arrive before it needs later ones.
-	locatedBytes  = 32 << 20
+	// The files whose pages come within the first locatedBytes of a set are stored with their slices.
+	// A replay requests those pages without waiting for the inodes, which arrive before it needs later ones.
+	locatedBytes = 32 << 20
+	// MaxSliceCount bounds Member.Slices.
 	MaxSliceCount = 16
 )
 
