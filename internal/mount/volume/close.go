@@ -35,7 +35,7 @@ func (volume *Volume) Close(ctx context.Context) error {
 	}
 	volume.session.SettleAll(volume.background) // A later client could not.
 	err = cmp.Or(err, volume.releaseAll(func(state *inodeState) error {
-		return volume.releaseLocks(state, func(lockOwner, *Handle) bool { return true })
+		return cmp.Or(volume.releaseLocks(state, func(lockOwner, *Handle) bool { return true }), volume.commitAllDelegatedLocks(state))
 	}))
 	for _, loss := range volume.unreportedLosses.Range {
 		err = cmp.Or(err, loss.(error))

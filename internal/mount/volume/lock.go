@@ -28,6 +28,8 @@ func getLockOwner(lock *pb.Lock) lockOwner { return lockOwner{lock.Owner, lock.I
 type lockTable struct {
 	// mutex is held during each lock mutation, so their replies are processed in order.
 	mutex sync.Mutex
+	// commitMutex is held during each commit of delegated locks. It follows mutex.
+	commitMutex sync.Mutex
 	// holders maps an owner to the handle through which it last locked, or to nil if its release
 	// has failed and must be repeated. While it is not empty, it has a reference on the inodeState.
 	holders map[lockOwner]*Handle
@@ -173,12 +175,22 @@ func newUnlock(owner lockOwner) *pb.Lock {
 // while that may hold a lock. The caller holds the table's mutex.
 func (volume *Volume) sendLock(file *inodeState, lock *pb.Lock, holder *Handle, isBlocking bool) error {
 	table := file.getLockTable()
+	wasEmpty := len(table.holders) == 0
+	defer func() {
+		if isEmpty := len(table.holders) == 0; wasEmpty && !isEmpty {
+			volume.states.retainState(file.id)
+		} else if isEmpty && !wasEmpty {
+			volume.states.releaseState(file)
+		}
+	}()
+	if volume.changeDelegatedLock(file, lock, holder) {
+		return nil
+	}
 	reply, err := volume.exchangeLock(file, lock, holder, isBlocking)
 	if errors.Is(err, errLockLost) && !holder.isConvertingLostLock(lock) {
 		reply, err = volume.exchangeLock(file, lock, holder, isBlocking) // The handles that relied on them have the failure.
 	}
 
-	wasEmpty := len(table.holders) == 0
 	if err == nil || session.IsOutcomeUnknown(err) {
 		table.holders[getLockOwner(lock)] = holder
 	}
@@ -192,17 +204,21 @@ func (volume *Volume) sendLock(file *inodeState, lock *pb.Lock, holder *Handle, 
 			})
 		})
 	}
-	if isEmpty := len(table.holders) == 0; wasEmpty && !isEmpty {
-		volume.states.retainState(file.id)
-	} else if isEmpty && !wasEmpty {
-		volume.states.releaseState(file)
-	}
 	return err
 }
 
 // exchangeLock is the mutation of sendLock, with its effect on the confirmed locks.
 func (volume *Volume) exchangeLock(file *inodeState, lock *pb.Lock, holder *Handle, isBlocking bool) (*pb.Reply, error) {
 	confirmed := &file.getLockTable().confirmed
+	if err := volume.commitAllDelegatedLocks(file); err != nil {
+		if lock.Type == pb.LockType_LOCK_TYPE_UNLOCK {
+			volume.recordRefusedUnlock(file, lock)
+		}
+		return nil, err
+	}
+	if lock.Type != pb.LockType_LOCK_TYPE_UNLOCK && holder.isConvertingLostLock(lock) { // The commit has found the loss.
+		return nil, errLockLost
+	}
 	condition := confirmed.beginRequest(lock)
 	defer confirmed.endRequest()
 	operation := &pb.Operation{Fragment: file.id, Kind: &pb.Operation_SetLock{SetLock: lock}, RequireLock: condition.isRequired, IsBlocking: isBlocking}
@@ -248,6 +264,9 @@ func (handle *Handle) FindConflictingLock(ctx context.Context, lock *pb.Lock) (*
 		return nil, nil
 	}
 	volume := handle.volume
+	if lock.Type == pb.LockType_LOCK_TYPE_SHARED && volume.isSharedLockFree(handle.state.id) {
+		return nil, nil
+	}
 	requested := lock.CloneVT()
 	requested.Mount = volume.session.GetMountID()
 	// The file's owner asks only the other mounts for their closes.

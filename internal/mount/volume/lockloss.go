@@ -39,6 +39,8 @@ type confirmedLocks struct {
 	lostOwners map[uint64]*lockLoss
 	// failedHandles have relied on a lost lock. Some may be released.
 	failedHandles []*Handle
+	// uncommitted is nil unless locks has delegated changes that the owner may lack.
+	uncommitted *uncommittedLocks
 }
 
 // lockLoss is one fence of this mount on a file.
@@ -90,6 +92,10 @@ func (confirmed *confirmedLocks) beginRequest(lock *pb.Lock) lockCondition {
 func (confirmed *confirmedLocks) endRequest() {
 	confirmed.mutex.Lock()
 	defer confirmed.mutex.Unlock()
+	confirmed.pruneDependentsLocked()
+}
+
+func (confirmed *confirmedLocks) pruneDependentsLocked() {
 	maps.DeleteFunc(confirmed.dependents, func(dependent lockDependent, _ struct{}) bool {
 		return dependent.handle.isReleased.Load() || !confirmed.hasOwnerLocked(dependent.owner)
 	})
@@ -134,6 +140,10 @@ func (volume *Volume) failDependentsLocked(file *inodeState) {
 	clear(confirmed.dependents)
 	confirmed.locks = nil
 	confirmed.generation++
+	if confirmed.uncommitted != nil { // The owner still has the locks that were committed in time.
+		confirmed.uncommitted.mayBeStored = true
+		volume.scheduleLockCommitLocked(file, true)
+	}
 }
 
 // reportLockLoss handles the failure of condition, unless an unlock may have caused that.
@@ -188,6 +198,11 @@ func (file *inodeState) getUnlockTime() clock.Instant {
 // sendUnderLocks sends an update of file that takes effect only if this mount's locks on it are intact.
 // It fails with errLockLost once getLockLossCount exceeds lossCount.
 func (volume *Volume) sendUnderLocks(ctx context.Context, file *inodeState, mutation *pb.Mutation, lossCount uint64) (*pb.Reply, error) {
+	resumeDelegation, err := volume.suspendLockDelegation(file)
+	defer resumeDelegation()
+	if err != nil {
+		return nil, err
+	}
 	for {
 		condition := file.getLockCondition()
 		if file.getLockLossCount() != lossCount {
@@ -212,11 +227,20 @@ func (handle *Handle) checkLocks(inode *pb.Inode) error {
 	confirmed := &table.confirmed
 	confirmed.mutex.Lock()
 	defer confirmed.mutex.Unlock()
-	// A lease does not cover locks, so an inode of the same version may predate them.
-	if len(confirmed.locks) > 0 && inode.Version > confirmed.version && !state.HasLock(inode, handle.volume.session.GetMountID()) {
+	if handle.volume.areLocksLostLocked(confirmed, inode) {
 		handle.volume.failDependentsLocked(handle.state)
 	}
 	return handle.getLockFailure()
+}
+
+// areLocksLostLocked reports whether inode shows a fence of the confirmed locks.
+func (volume *Volume) areLocksLostLocked(confirmed *confirmedLocks, inode *pb.Inode) bool {
+	mount := volume.session.GetMountID()
+	if confirmed.uncommitted != nil {
+		return state.AreDelegatedLocksLost(inode, mount, confirmed.uncommitted.generation, confirmed.locks)
+	}
+	// A lease does not cover locks, so an inode of the same version may predate them.
+	return len(confirmed.locks) > 0 && inode.Version > confirmed.version && !state.HasLock(inode, mount)
 }
 
 func (handle *Handle) getLockFailure() error {

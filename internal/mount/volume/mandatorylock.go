@@ -23,7 +23,8 @@ type mandatoryAccess struct {
 type mandatoryAccessKey struct{}
 
 // WithMandatoryLocks returns a context for one read or write, which fails with EACCES if it conflicts with a lock that
-// does not belong to owner. The check is atomic with the access, and costs a request to the file's owner.
+// does not belong to owner. The check is atomic with the access. It costs a request to the file's owner, except for a read
+// under a lease that delegates locks.
 func WithMandatoryLocks(ctx context.Context, owner uint64) context.Context {
 	return context.WithValue(ctx, mandatoryAccessKey{}, &mandatoryAccess{owner: owner})
 }
@@ -59,7 +60,7 @@ func (access *mandatoryAccess) fetchLocks(ctx context.Context, volume *Volume, f
 	if access == nil {
 		return nil
 	}
-	reply, err := volume.inspectBatch(ctx, &pb.Inspect{Fragments: []uint64{file}})
+	reply, err := volume.inspectBatch(ctx, &pb.Inspect{Fragments: []uint64{file}, ListsAllLocks: true})
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
@@ -37,10 +38,14 @@ func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, 
 	for attempt := 0; ; attempt++ {
 		read := contentRead{file: file, offset: offset, output: output}
 		read.missedAt = result.missedAt
-		err := volume.viewContent(ctx, session.Query{Content: true, Uncached: attempt > 0 || access != nil}, &read)
+		needsOwner := attempt > 0 || access != nil && !volume.isSharedLockFree(file)
+		err := volume.viewContent(ctx, session.Query{Content: true, Uncached: needsOwner}, &read)
+		if err == nil && access != nil && !needsOwner && !state.DelegatesLocks(read.view.Inode) {
+			continue // The lease has changed since that check.
+		}
 		result = read.readResult
 		if err == nil && access != nil {
-			access.locks = result.view.Inode.Locks // The owner has sent them with the content.
+			access.locks = result.view.Inode.Locks // They include all exclusive ones at the instant of the content.
 			err = access.checkRange(volume, pb.LockType_LOCK_TYPE_SHARED, offset, len(output))
 		}
 		if err != nil {

@@ -18,7 +18,7 @@ type refreshSchedule struct {
 	isRunning atomic.Bool
 }
 
-// startRefresh periodically repeats failed unlocks. A failure is covered by the next round.
+// startRefresh periodically repeats failed unlocks and commits of locks. A failure is covered by the next round.
 func (volume *Volume) startRefresh() {
 	now := clock.Now()
 	if now < volume.refresh.next || volume.refresh.isRunning.Swap(true) {
@@ -32,7 +32,7 @@ func (volume *Volume) startRefresh() {
 		for _, state := range volume.states.listStates() {
 			if state.locks.Load() != nil {
 				group.Go(func() error {
-					return errors.Join(volume.releaseLocks(state, func(lockOwner, *Handle) bool { return false }), volume.restoreConfirmedLocks(state))
+					return errors.Join(volume.commitDelegatedLocks(state), volume.releaseLocks(state, func(lockOwner, *Handle) bool { return false }), volume.restoreConfirmedLocks(state))
 				})
 			}
 		}

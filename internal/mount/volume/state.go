@@ -47,6 +47,8 @@ type inodeState struct {
 	fileWriter      atomic.Pointer[fileWriter]
 	directoryWriter atomic.Pointer[directoryWriter]
 	locks           atomic.Pointer[lockTable]
+	// delegationSuspensionCount counts the calls during which this mount grants no lock by itself.
+	delegationSuspensionCount atomic.Int32
 }
 
 func (file *inodeState) recordLossTime() { file.lossTime.Store(int64(clock.Now())) }

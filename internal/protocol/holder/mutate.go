@@ -146,7 +146,8 @@ func (session *Session) exchangeMutation(ctx context.Context, mutation *pb.Mutat
 // settles its commits and buffered creates itself, and a lock's holder its lock.
 func mayUndoLaterCalls(mutation *pb.Mutation) bool {
 	update := mutation.GetUpdate()
-	return update.GetSettle() == nil && update.GetCommitWrite() == nil && update.GetSetLock() == nil && mutation.GetCreate().GetFile() == 0
+	return update.GetSettle() == nil && update.GetCommitWrite() == nil && update.GetSetLock() == nil && update.GetCommitLocks() == nil &&
+		mutation.GetCreate().GetFile() == 0
 }
 
 // ConfirmCommit must follow a Mutate of buffered bytes or of a buffered create whose outcome is unknown,

@@ -24,9 +24,18 @@ func newInspector(term *termContext, resolver *intentResolver, locks *lockQueue,
 }
 
 func (inspector *inspector) serveInspect(request *pb.Message) *pb.Reply {
-	inspector.locks.waitForClosedLocks(request.Fragment, request.GetInspect().GetTestedLock())
 	if failure := inspector.resolver.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
+	}
+	return inspector.locks.delegator.serveInspect(request, inspector.answerInspect)
+}
+
+func (inspector *inspector) answerInspect(request *pb.Message) *pb.Reply {
+	if tested := request.GetInspect().GetTestedLock(); tested != nil {
+		inspector.locks.waitForClosedLocks(request.Fragment, tested)
+		if failure := inspector.resolver.waitUntilCreated(request.Fragment); failure != nil { // The file may have left meanwhile.
+			return failure
+		}
 	}
 	if awaited := request.GetInspect().GetAwaitedLock(); awaited != nil {
 		if failure := inspector.locks.waitForLockTurn(request.Fragment, awaited, time.Duration(request.GetInspect().WaitedNs), request.From.Site); failure != nil {

@@ -32,16 +32,17 @@ type lockTicket struct {
 // lockQueue orders the waiters for advisory locks, and checks that the holders are alive.
 type lockQueue struct {
 	*termContext
-	peers  *peerSet
-	rpc    *rpcClient
-	fencer *fencer
+	peers     *peerSet
+	rpc       *rpcClient
+	fencer    *fencer
+	delegator *lockDelegator
 
 	// lockTickets has, by file, the waiters in their order of arrival.
 	lockTickets *simplelru.LRU[uint64, []*lockTicket]
 }
 
-func newLockQueue(term *termContext, peers *peerSet, rpc *rpcClient, fencer *fencer) *lockQueue {
-	return &lockQueue{termContext: term, peers: peers, rpc: rpc, fencer: fencer, lockTickets: newLRU[uint64, []*lockTicket](maxRecentCount)}
+func newLockQueue(term *termContext, peers *peerSet, rpc *rpcClient, fencer *fencer, delegator *lockDelegator) *lockQueue {
+	return &lockQueue{termContext: term, peers: peers, rpc: rpc, fencer: fencer, delegator: delegator, lockTickets: newLRU[uint64, []*lockTicket](maxRecentCount)}
 }
 
 // isLockTurn reports whether requested is free, and no earlier waiter could take a conflicting lock now.

@@ -130,6 +130,11 @@ func (server *mutationServer) executeMutation(run *execution, mutation *pb.Mutat
 	if consumesSpace(mutation) && !server.env.HasFreeSpace() {
 		return server.recordFailure(run, makeErrno(syscall.ENOSPC))
 	}
+	finishLockRequest, failure := server.locks.delegator.prepareMutation(run)
+	defer finishLockRequest()
+	if failure != nil {
+		return nil, failure
+	}
 	if server.locks.isLockRequestEarly(run) {
 		return server.recordFailure(run, makeErrno(syscall.EAGAIN))
 	}
@@ -200,6 +205,7 @@ func (server *mutationServer) makeMutationReply(request *pb.Message, run *execut
 		server.addSlices(grant, mutation, result)
 		reply.Grants = append(reply.Grants, grant)
 	}
+	server.locks.delegator.observeGrants(reply.Grants)
 	return server.grantor.attachSession(reply, session, request)
 }
 

@@ -225,6 +225,8 @@ func checkUpdate(operation *pb.Operation) syscall.Errno {
 		return fragment.CheckXattr(kind.SetXattr.GetName(), kind.SetXattr.GetValue())
 	case *pb.Operation_SetLock:
 		isValid = kind.SetLock.GetStart() <= kind.SetLock.GetEnd() && pb.LockType_name[int32(kind.SetLock.GetType())] != ""
+	case *pb.Operation_CommitLocks:
+		isValid = isValidLockCommit(operation.Fragment, kind.CommitLocks)
 	case *pb.Operation_SetHold:
 		isValid = kind.SetHold.GetSite() <= fragment.MaxSite
 	case *pb.Operation_SetCopies:

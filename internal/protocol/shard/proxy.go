@@ -194,7 +194,7 @@ func (proxy *siteCache) serveProxyMutation(request *pb.Message) *pb.Reply {
 
 // listRemoteAffected returns the fragments of this shard that other sites own and whose leases mutation ends.
 func (proxy *siteCache) listRemoteAffected(mutation *pb.Mutation) []uint64 {
-	if !changesLeasedState(mutation) {
+	if !changesLeasedState(mutation) && !proxy.mayRevokeDelegation(mutation) {
 		return nil
 	}
 	return slices.DeleteFunc(fragment.ListAffected(mutation), func(id uint64) bool {

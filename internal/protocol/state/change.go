@@ -148,6 +148,12 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 		return edit.writeThrough(inode.Inode, kind.WriteThrough)
 	case *pb.Operation_SetLock:
 		return setLock(inode.Inode, kind.SetLock, edit.origin)
+	case *pb.Operation_CommitLocks:
+		commitLocks(inode.Inode, kind.CommitLocks, edit.origin)
+	case *pb.Operation_RevokeLockDelegation:
+		return revokeLockDelegation(inode.Inode, kind.RevokeLockDelegation)
+	case *pb.Operation_RestoreLockDelegation:
+		return restoreLockDelegation(inode.Inode)
 	case *pb.Operation_Settle:
 	case *pb.Operation_SetHold:
 		inode.HoldSite = kind.SetHold.Site

@@ -130,8 +130,11 @@ type Inode struct {
 	// omitted_slice_count is the number of slices that this copy lacks. It is 0 except in the stored row of a file
 	// with pages, beside a Grant.slice_patch, and after Read.may_omit_slices.
 	OmittedSliceCount uint32 `protobuf:"varint,80,opt,name=omitted_slice_count,json=omittedSliceCount,proto3" json:"omitted_slice_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// lock_generation counts the revocations of the delegation of shared locks. See state.DelegatesLocks.
+	LockGeneration          uint64 `protobuf:"varint,110,opt,name=lock_generation,json=lockGeneration,proto3" json:"lock_generation,omitempty"`
+	IsLockDelegationRevoked bool   `protobuf:"varint,111,opt,name=is_lock_delegation_revoked,json=isLockDelegationRevoked,proto3" json:"is_lock_delegation_revoked,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Inode) Reset() {
@@ -386,6 +389,20 @@ func (x *Inode) GetOmittedSliceCount() uint32 {
 		return x.OmittedSliceCount
 	}
 	return 0
+}
+
+func (x *Inode) GetLockGeneration() uint64 {
+	if x != nil {
+		return x.LockGeneration
+	}
+	return 0
+}
+
+func (x *Inode) GetIsLockDelegationRevoked() bool {
+	if x != nil {
+		return x.IsLockDelegationRevoked
+	}
+	return false
 }
 
 // Seal describes a sealed tree. A lease does not cover copy_sites, complete_sites and salvaged_sites.
@@ -1265,6 +1282,142 @@ func (x *Lock) GetPid() uint32 {
 	return 0
 }
 
+// CommitLocks replaces all locks of a mount on a file by the shared ones that it has granted by itself. If a
+// revocation since generation has missed one of them, it succeeds and leaves the mount no lock.
+type CommitLocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Locks         []*Lock                `protobuf:"bytes,2,rep,name=locks,proto3" json:"locks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitLocks) Reset() {
+	*x = CommitLocks{}
+	mi := &file_fragment_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitLocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitLocks) ProtoMessage() {}
+
+func (x *CommitLocks) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitLocks.ProtoReflect.Descriptor instead.
+func (*CommitLocks) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CommitLocks) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *CommitLocks) GetLocks() []*Lock {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+type RevokeLockDelegation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// is_under_write_lease recalls nothing and keeps the version. It fails with CODE_CONFLICT unless the file has a writer.
+	IsUnderWriteLease bool `protobuf:"varint,1,opt,name=is_under_write_lease,json=isUnderWriteLease,proto3" json:"is_under_write_lease,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RevokeLockDelegation) Reset() {
+	*x = RevokeLockDelegation{}
+	mi := &file_fragment_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeLockDelegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeLockDelegation) ProtoMessage() {}
+
+func (x *RevokeLockDelegation) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeLockDelegation.ProtoReflect.Descriptor instead.
+func (*RevokeLockDelegation) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RevokeLockDelegation) GetIsUnderWriteLease() bool {
+	if x != nil {
+		return x.IsUnderWriteLease
+	}
+	return false
+}
+
+// RestoreLockDelegation fails with CODE_CONFLICT if the file has a writer or an exclusive lock.
+type RestoreLockDelegation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreLockDelegation) Reset() {
+	*x = RestoreLockDelegation{}
+	mi := &file_fragment_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreLockDelegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreLockDelegation) ProtoMessage() {}
+
+func (x *RestoreLockDelegation) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreLockDelegation.ProtoReflect.Descriptor instead.
+func (*RestoreLockDelegation) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{14}
+}
+
 type MoveRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	SourceSite uint32                 `protobuf:"varint,1,opt,name=source_site,json=sourceSite,proto3" json:"source_site,omitempty"`
@@ -1286,7 +1439,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_fragment_proto_msgTypes[12]
+	mi := &file_fragment_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1451,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[12]
+	mi := &file_fragment_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1464,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{12}
+	return file_fragment_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveRecord) GetSourceSite() uint32 {
@@ -1385,7 +1538,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_fragment_proto_msgTypes[13]
+	mi := &file_fragment_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1550,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[13]
+	mi := &file_fragment_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1563,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{13}
+	return file_fragment_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pointer) GetFragment() uint64 {
@@ -1456,6 +1609,7 @@ type Operation struct {
 	//	*Operation_SetCopies
 	//	*Operation_WriteThrough
 	//	*Operation_Settle
+	//	*Operation_CommitLocks
 	//	*Operation_CreateInode
 	//	*Operation_SetEntry
 	//	*Operation_ChangeLink
@@ -1466,6 +1620,8 @@ type Operation struct {
 	//	*Operation_Purge
 	//	*Operation_ReplaceSlices
 	//	*Operation_PublishDraft
+	//	*Operation_RevokeLockDelegation
+	//	*Operation_RestoreLockDelegation
 	//	*Operation_DetachSites
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// revoked_pin_clock states that every path pin up to this pin_clock has been revoked.
@@ -1486,7 +1642,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_fragment_proto_msgTypes[14]
+	mi := &file_fragment_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1654,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[14]
+	mi := &file_fragment_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1667,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{14}
+	return file_fragment_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Operation) GetFragment() uint64 {
@@ -1609,6 +1765,15 @@ func (x *Operation) GetSettle() *Settle {
 	return nil
 }
 
+func (x *Operation) GetCommitLocks() *CommitLocks {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_CommitLocks); ok {
+			return x.CommitLocks
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetCreateInode() *CreateInode {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_CreateInode); ok {
@@ -1694,6 +1859,24 @@ func (x *Operation) GetPublishDraft() *PublishDraft {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_PublishDraft); ok {
 			return x.PublishDraft
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetRevokeLockDelegation() *RevokeLockDelegation {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_RevokeLockDelegation); ok {
+			return x.RevokeLockDelegation
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetRestoreLockDelegation() *RestoreLockDelegation {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_RestoreLockDelegation); ok {
+			return x.RestoreLockDelegation
 		}
 	}
 	return nil
@@ -1791,6 +1974,10 @@ type Operation_Settle struct {
 	Settle *Settle `protobuf:"bytes,120,opt,name=settle,proto3,oneof"`
 }
 
+type Operation_CommitLocks struct {
+	CommitLocks *CommitLocks `protobuf:"bytes,111,opt,name=commit_locks,json=commitLocks,proto3,oneof"`
+}
+
 type Operation_CreateInode struct {
 	// Only shards produce these.
 	CreateInode *CreateInode `protobuf:"bytes,16,opt,name=create_inode,json=createInode,proto3,oneof"`
@@ -1832,6 +2019,14 @@ type Operation_PublishDraft struct {
 	PublishDraft *PublishDraft `protobuf:"bytes,51,opt,name=publish_draft,json=publishDraft,proto3,oneof"`
 }
 
+type Operation_RevokeLockDelegation struct {
+	RevokeLockDelegation *RevokeLockDelegation `protobuf:"bytes,112,opt,name=revoke_lock_delegation,json=revokeLockDelegation,proto3,oneof"`
+}
+
+type Operation_RestoreLockDelegation struct {
+	RestoreLockDelegation *RestoreLockDelegation `protobuf:"bytes,113,opt,name=restore_lock_delegation,json=restoreLockDelegation,proto3,oneof"`
+}
+
 type Operation_DetachSites struct {
 	// detach_sites is a bit set of removed sites. It ends their write lease, locks and hold, marks
 	// their extents as lost, and revokes all path pins.
@@ -1856,6 +2051,8 @@ func (*Operation_WriteThrough) isOperation_Kind() {}
 
 func (*Operation_Settle) isOperation_Kind() {}
 
+func (*Operation_CommitLocks) isOperation_Kind() {}
+
 func (*Operation_CreateInode) isOperation_Kind() {}
 
 func (*Operation_SetEntry) isOperation_Kind() {}
@@ -1876,6 +2073,10 @@ func (*Operation_ReplaceSlices) isOperation_Kind() {}
 
 func (*Operation_PublishDraft) isOperation_Kind() {}
 
+func (*Operation_RevokeLockDelegation) isOperation_Kind() {}
+
+func (*Operation_RestoreLockDelegation) isOperation_Kind() {}
+
 func (*Operation_DetachSites) isOperation_Kind() {}
 
 // Settle changes nothing and conflicts with nothing. Like any operation it raises its mount's floor on the
@@ -1888,7 +2089,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2101,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2114,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{15}
+	return file_fragment_proto_rawDescGZIP(), []int{18}
 }
 
 type SetAttributes struct {
@@ -1939,7 +2140,7 @@ type SetAttributes struct {
 
 func (x *SetAttributes) Reset() {
 	*x = SetAttributes{}
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2152,7 @@ func (x *SetAttributes) String() string {
 func (*SetAttributes) ProtoMessage() {}
 
 func (x *SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2165,7 @@ func (x *SetAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttributes.ProtoReflect.Descriptor instead.
 func (*SetAttributes) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{16}
+	return file_fragment_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetAttributes) GetMode() uint32 {
@@ -2051,7 +2252,7 @@ type Privileges struct {
 
 func (x *Privileges) Reset() {
 	*x = Privileges{}
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2264,7 @@ func (x *Privileges) String() string {
 func (*Privileges) ProtoMessage() {}
 
 func (x *Privileges) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2277,7 @@ func (x *Privileges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Privileges.ProtoReflect.Descriptor instead.
 func (*Privileges) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{17}
+	return file_fragment_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Privileges) GetSetId() bool {
@@ -2106,7 +2307,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2319,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2332,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{18}
+	return file_fragment_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetXattr) GetName() []byte {
@@ -2182,7 +2383,7 @@ type AcquireWrite struct {
 
 func (x *AcquireWrite) Reset() {
 	*x = AcquireWrite{}
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2395,7 @@ func (x *AcquireWrite) String() string {
 func (*AcquireWrite) ProtoMessage() {}
 
 func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2408,7 @@ func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireWrite.ProtoReflect.Descriptor instead.
 func (*AcquireWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{19}
+	return file_fragment_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AcquireWrite) GetTruncate() bool {
@@ -2271,7 +2472,7 @@ type WriteThrough struct {
 
 func (x *WriteThrough) Reset() {
 	*x = WriteThrough{}
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2484,7 @@ func (x *WriteThrough) String() string {
 func (*WriteThrough) ProtoMessage() {}
 
 func (x *WriteThrough) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2497,7 @@ func (x *WriteThrough) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteThrough.ProtoReflect.Descriptor instead.
 func (*WriteThrough) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{20}
+	return file_fragment_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WriteThrough) GetData() []byte {
@@ -2360,7 +2561,7 @@ type CommitWrite struct {
 
 func (x *CommitWrite) Reset() {
 	*x = CommitWrite{}
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2573,7 @@ func (x *CommitWrite) String() string {
 func (*CommitWrite) ProtoMessage() {}
 
 func (x *CommitWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2586,7 @@ func (x *CommitWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitWrite.ProtoReflect.Descriptor instead.
 func (*CommitWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{21}
+	return file_fragment_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CommitWrite) GetFence() uint64 {
@@ -2441,7 +2642,7 @@ type ContentChange struct {
 
 func (x *ContentChange) Reset() {
 	*x = ContentChange{}
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2654,7 @@ func (x *ContentChange) String() string {
 func (*ContentChange) ProtoMessage() {}
 
 func (x *ContentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2667,7 @@ func (x *ContentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChange.ProtoReflect.Descriptor instead.
 func (*ContentChange) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{22}
+	return file_fragment_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ContentChange) GetTruncateSize() uint64 {
@@ -2513,7 +2714,7 @@ type SetHold struct {
 
 func (x *SetHold) Reset() {
 	*x = SetHold{}
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2726,7 @@ func (x *SetHold) String() string {
 func (*SetHold) ProtoMessage() {}
 
 func (x *SetHold) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2739,7 @@ func (x *SetHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHold.ProtoReflect.Descriptor instead.
 func (*SetHold) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{23}
+	return file_fragment_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetHold) GetSite() uint32 {
@@ -2562,7 +2763,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2775,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2788,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{24}
+	return file_fragment_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CreateInode) GetInode() *Inode {
@@ -2636,7 +2837,7 @@ type SetEntry struct {
 
 func (x *SetEntry) Reset() {
 	*x = SetEntry{}
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2849,7 @@ func (x *SetEntry) String() string {
 func (*SetEntry) ProtoMessage() {}
 
 func (x *SetEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2862,7 @@ func (x *SetEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEntry.ProtoReflect.Descriptor instead.
 func (*SetEntry) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{25}
+	return file_fragment_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetEntry) GetEntry() *Entry {
@@ -2712,7 +2913,7 @@ type ChangeLink struct {
 
 func (x *ChangeLink) Reset() {
 	*x = ChangeLink{}
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2925,7 @@ func (x *ChangeLink) String() string {
 func (*ChangeLink) ProtoMessage() {}
 
 func (x *ChangeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2938,7 @@ func (x *ChangeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLink.ProtoReflect.Descriptor instead.
 func (*ChangeLink) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{26}
+	return file_fragment_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeLink) GetRemoved() *ParentLink {
@@ -2773,7 +2974,7 @@ type PublishDraft struct {
 
 func (x *PublishDraft) Reset() {
 	*x = PublishDraft{}
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2986,7 @@ func (x *PublishDraft) String() string {
 func (*PublishDraft) ProtoMessage() {}
 
 func (x *PublishDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2999,7 @@ func (x *PublishDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDraft.ProtoReflect.Descriptor instead.
 func (*PublishDraft) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{27}
+	return file_fragment_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PublishDraft) GetLink() *ParentLink {
@@ -2827,7 +3028,7 @@ type SetCopies struct {
 
 func (x *SetCopies) Reset() {
 	*x = SetCopies{}
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +3040,7 @@ func (x *SetCopies) String() string {
 func (*SetCopies) ProtoMessage() {}
 
 func (x *SetCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +3053,7 @@ func (x *SetCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCopies.ProtoReflect.Descriptor instead.
 func (*SetCopies) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{28}
+	return file_fragment_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetCopies) GetCopySites() uint32 {
@@ -2886,7 +3087,7 @@ type CheckParent struct {
 
 func (x *CheckParent) Reset() {
 	*x = CheckParent{}
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +3099,7 @@ func (x *CheckParent) String() string {
 func (*CheckParent) ProtoMessage() {}
 
 func (x *CheckParent) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3112,7 @@ func (x *CheckParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckParent.ProtoReflect.Descriptor instead.
 func (*CheckParent) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{29}
+	return file_fragment_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CheckParent) GetParent() uint64 {
@@ -2931,7 +3132,7 @@ type FenceMount struct {
 
 func (x *FenceMount) Reset() {
 	*x = FenceMount{}
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3144,7 @@ func (x *FenceMount) String() string {
 func (*FenceMount) ProtoMessage() {}
 
 func (x *FenceMount) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3157,7 @@ func (x *FenceMount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceMount.ProtoReflect.Descriptor instead.
 func (*FenceMount) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{30}
+	return file_fragment_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FenceMount) GetMount() uint64 {
@@ -2978,7 +3179,7 @@ type SetPin struct {
 
 func (x *SetPin) Reset() {
 	*x = SetPin{}
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3191,7 @@ func (x *SetPin) String() string {
 func (*SetPin) ProtoMessage() {}
 
 func (x *SetPin) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3204,7 @@ func (x *SetPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPin.ProtoReflect.Descriptor instead.
 func (*SetPin) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{31}
+	return file_fragment_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetPin) GetSite() uint32 {
@@ -3039,7 +3240,7 @@ type AdoptExtents struct {
 
 func (x *AdoptExtents) Reset() {
 	*x = AdoptExtents{}
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3252,7 @@ func (x *AdoptExtents) String() string {
 func (*AdoptExtents) ProtoMessage() {}
 
 func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3265,7 @@ func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptExtents.ProtoReflect.Descriptor instead.
 func (*AdoptExtents) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{32}
+	return file_fragment_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AdoptExtents) GetExtents() []*Extent {
@@ -3097,7 +3298,7 @@ type ReplaceSlices struct {
 
 func (x *ReplaceSlices) Reset() {
 	*x = ReplaceSlices{}
-	mi := &file_fragment_proto_msgTypes[33]
+	mi := &file_fragment_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3310,7 @@ func (x *ReplaceSlices) String() string {
 func (*ReplaceSlices) ProtoMessage() {}
 
 func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[33]
+	mi := &file_fragment_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3323,7 @@ func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceSlices.ProtoReflect.Descriptor instead.
 func (*ReplaceSlices) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{33}
+	return file_fragment_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplaceSlices) GetSources() []*Slice {
@@ -3155,7 +3356,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_fragment_proto_msgTypes[34]
+	mi := &file_fragment_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3368,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[34]
+	mi := &file_fragment_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,14 +3381,14 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{34}
+	return file_fragment_proto_rawDescGZIP(), []int{37}
 }
 
 var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\"\x80\b\n" +
+	"\x0efragment.proto\x12\x06roamfs\"\xe6\b\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3223,7 +3424,9 @@ const file_fragment_proto_rawDesc = "" +
 	"\vis_detached\x18+ \x01(\bR\n" +
 	"isDetached\x12/\n" +
 	"\x13retired_directories\x18, \x03(\x06R\x12retiredDirectories\x12.\n" +
-	"\x13omitted_slice_count\x18P \x01(\rR\x11omittedSliceCount\"\xaf\x03\n" +
+	"\x13omitted_slice_count\x18P \x01(\rR\x11omittedSliceCount\x12'\n" +
+	"\x0flock_generation\x18n \x01(\x04R\x0elockGeneration\x12;\n" +
+	"\x1ais_lock_delegation_revoked\x18o \x01(\bR\x17isLockDelegationRevoked\"\xaf\x03\n" +
 	"\x04Seal\x12'\n" +
 	"\x0finline_manifest\x18\x01 \x01(\fR\x0einlineManifest\x129\n" +
 	"\x10manifest_extents\x18\x02 \x03(\v2\x0e.roamfs.ExtentR\x0fmanifestExtents\x12\x1d\n" +
@@ -3301,7 +3504,15 @@ const file_fragment_proto_rawDesc = "" +
 	"\x05start\x18\x05 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\x04R\x03end\x12\x19\n" +
 	"\bis_flock\x18\a \x01(\bR\aisFlock\x12\x10\n" +
-	"\x03pid\x18\b \x01(\rR\x03pid\"\xfb\x01\n" +
+	"\x03pid\x18\b \x01(\rR\x03pid\"Q\n" +
+	"\vCommitLocks\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\"\n" +
+	"\x05locks\x18\x02 \x03(\v2\f.roamfs.LockR\x05locks\"G\n" +
+	"\x14RevokeLockDelegation\x12/\n" +
+	"\x14is_under_write_lease\x18\x01 \x01(\bR\x11isUnderWriteLease\"\x17\n" +
+	"\x15RestoreLockDelegation\"\xfb\x01\n" +
 	"\n" +
 	"MoveRecord\x12\x1f\n" +
 	"\vsource_site\x18\x01 \x01(\rR\n" +
@@ -3319,8 +3530,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\xa1\n" +
-	"\n" +
+	"sourceSite\"\x8a\f\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -3333,6 +3543,7 @@ const file_fragment_proto_rawDesc = "" +
 	"set_copies\x182 \x01(\v2\x11.roamfs.SetCopiesH\x00R\tsetCopies\x12;\n" +
 	"\rwrite_through\x18n \x01(\v2\x14.roamfs.WriteThroughH\x00R\fwriteThrough\x12(\n" +
 	"\x06settle\x18x \x01(\v2\x0e.roamfs.SettleH\x00R\x06settle\x128\n" +
+	"\fcommit_locks\x18o \x01(\v2\x13.roamfs.CommitLocksH\x00R\vcommitLocks\x128\n" +
 	"\fcreate_inode\x18\x10 \x01(\v2\x13.roamfs.CreateInodeH\x00R\vcreateInode\x12/\n" +
 	"\tset_entry\x18\x11 \x01(\v2\x10.roamfs.SetEntryH\x00R\bsetEntry\x125\n" +
 	"\vchange_link\x18\x12 \x01(\v2\x12.roamfs.ChangeLinkH\x00R\n" +
@@ -3344,7 +3555,9 @@ const file_fragment_proto_rawDesc = "" +
 	"\radopt_extents\x18\x16 \x01(\v2\x14.roamfs.AdoptExtentsH\x00R\fadoptExtents\x12%\n" +
 	"\x05purge\x18\x17 \x01(\v2\r.roamfs.PurgeH\x00R\x05purge\x12>\n" +
 	"\x0ereplace_slices\x18\x1e \x01(\v2\x15.roamfs.ReplaceSlicesH\x00R\rreplaceSlices\x12;\n" +
-	"\rpublish_draft\x183 \x01(\v2\x14.roamfs.PublishDraftH\x00R\fpublishDraft\x12#\n" +
+	"\rpublish_draft\x183 \x01(\v2\x14.roamfs.PublishDraftH\x00R\fpublishDraft\x12T\n" +
+	"\x16revoke_lock_delegation\x18p \x01(\v2\x1c.roamfs.RevokeLockDelegationH\x00R\x14revokeLockDelegation\x12W\n" +
+	"\x17restore_lock_delegation\x18q \x01(\v2\x1d.roamfs.RestoreLockDelegationH\x00R\x15restoreLockDelegation\x12#\n" +
 	"\fdetach_sites\x18F \x01(\aH\x00R\vdetachSites\x12*\n" +
 	"\x11revoked_pin_clock\x18  \x01(\x04R\x0frevokedPinClock\x12\x1f\n" +
 	"\vis_implicit\x18! \x01(\bR\n" +
@@ -3476,44 +3689,47 @@ func file_fragment_proto_rawDescGZIP() []byte {
 }
 
 var file_fragment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_fragment_proto_goTypes = []any{
-	(LockType)(0),         // 0: roamfs.LockType
-	(*Inode)(nil),         // 1: roamfs.Inode
-	(*Seal)(nil),          // 2: roamfs.Seal
-	(*SealShare)(nil),     // 3: roamfs.SealShare
-	(*Freeze)(nil),        // 4: roamfs.Freeze
-	(*ParentLink)(nil),    // 5: roamfs.ParentLink
-	(*Entry)(nil),         // 6: roamfs.Entry
-	(*Xattr)(nil),         // 7: roamfs.Xattr
-	(*Extent)(nil),        // 8: roamfs.Extent
-	(*Slice)(nil),         // 9: roamfs.Slice
-	(*SlicePatch)(nil),    // 10: roamfs.SlicePatch
-	(*Writer)(nil),        // 11: roamfs.Writer
-	(*Lock)(nil),          // 12: roamfs.Lock
-	(*MoveRecord)(nil),    // 13: roamfs.MoveRecord
-	(*Pointer)(nil),       // 14: roamfs.Pointer
-	(*Operation)(nil),     // 15: roamfs.Operation
-	(*Settle)(nil),        // 16: roamfs.Settle
-	(*SetAttributes)(nil), // 17: roamfs.SetAttributes
-	(*Privileges)(nil),    // 18: roamfs.Privileges
-	(*SetXattr)(nil),      // 19: roamfs.SetXattr
-	(*AcquireWrite)(nil),  // 20: roamfs.AcquireWrite
-	(*WriteThrough)(nil),  // 21: roamfs.WriteThrough
-	(*CommitWrite)(nil),   // 22: roamfs.CommitWrite
-	(*ContentChange)(nil), // 23: roamfs.ContentChange
-	(*SetHold)(nil),       // 24: roamfs.SetHold
-	(*CreateInode)(nil),   // 25: roamfs.CreateInode
-	(*SetEntry)(nil),      // 26: roamfs.SetEntry
-	(*ChangeLink)(nil),    // 27: roamfs.ChangeLink
-	(*PublishDraft)(nil),  // 28: roamfs.PublishDraft
-	(*SetCopies)(nil),     // 29: roamfs.SetCopies
-	(*CheckParent)(nil),   // 30: roamfs.CheckParent
-	(*FenceMount)(nil),    // 31: roamfs.FenceMount
-	(*SetPin)(nil),        // 32: roamfs.SetPin
-	(*AdoptExtents)(nil),  // 33: roamfs.AdoptExtents
-	(*ReplaceSlices)(nil), // 34: roamfs.ReplaceSlices
-	(*Purge)(nil),         // 35: roamfs.Purge
+	(LockType)(0),                 // 0: roamfs.LockType
+	(*Inode)(nil),                 // 1: roamfs.Inode
+	(*Seal)(nil),                  // 2: roamfs.Seal
+	(*SealShare)(nil),             // 3: roamfs.SealShare
+	(*Freeze)(nil),                // 4: roamfs.Freeze
+	(*ParentLink)(nil),            // 5: roamfs.ParentLink
+	(*Entry)(nil),                 // 6: roamfs.Entry
+	(*Xattr)(nil),                 // 7: roamfs.Xattr
+	(*Extent)(nil),                // 8: roamfs.Extent
+	(*Slice)(nil),                 // 9: roamfs.Slice
+	(*SlicePatch)(nil),            // 10: roamfs.SlicePatch
+	(*Writer)(nil),                // 11: roamfs.Writer
+	(*Lock)(nil),                  // 12: roamfs.Lock
+	(*CommitLocks)(nil),           // 13: roamfs.CommitLocks
+	(*RevokeLockDelegation)(nil),  // 14: roamfs.RevokeLockDelegation
+	(*RestoreLockDelegation)(nil), // 15: roamfs.RestoreLockDelegation
+	(*MoveRecord)(nil),            // 16: roamfs.MoveRecord
+	(*Pointer)(nil),               // 17: roamfs.Pointer
+	(*Operation)(nil),             // 18: roamfs.Operation
+	(*Settle)(nil),                // 19: roamfs.Settle
+	(*SetAttributes)(nil),         // 20: roamfs.SetAttributes
+	(*Privileges)(nil),            // 21: roamfs.Privileges
+	(*SetXattr)(nil),              // 22: roamfs.SetXattr
+	(*AcquireWrite)(nil),          // 23: roamfs.AcquireWrite
+	(*WriteThrough)(nil),          // 24: roamfs.WriteThrough
+	(*CommitWrite)(nil),           // 25: roamfs.CommitWrite
+	(*ContentChange)(nil),         // 26: roamfs.ContentChange
+	(*SetHold)(nil),               // 27: roamfs.SetHold
+	(*CreateInode)(nil),           // 28: roamfs.CreateInode
+	(*SetEntry)(nil),              // 29: roamfs.SetEntry
+	(*ChangeLink)(nil),            // 30: roamfs.ChangeLink
+	(*PublishDraft)(nil),          // 31: roamfs.PublishDraft
+	(*SetCopies)(nil),             // 32: roamfs.SetCopies
+	(*CheckParent)(nil),           // 33: roamfs.CheckParent
+	(*FenceMount)(nil),            // 34: roamfs.FenceMount
+	(*SetPin)(nil),                // 35: roamfs.SetPin
+	(*AdoptExtents)(nil),          // 36: roamfs.AdoptExtents
+	(*ReplaceSlices)(nil),         // 37: roamfs.ReplaceSlices
+	(*Purge)(nil),                 // 38: roamfs.Purge
 }
 var file_fragment_proto_depIdxs = []int32{
 	5,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
@@ -3521,7 +3737,7 @@ var file_fragment_proto_depIdxs = []int32{
 	9,  // 2: roamfs.Inode.slices:type_name -> roamfs.Slice
 	11, // 3: roamfs.Inode.writer:type_name -> roamfs.Writer
 	12, // 4: roamfs.Inode.locks:type_name -> roamfs.Lock
-	13, // 5: roamfs.Inode.last_move:type_name -> roamfs.MoveRecord
+	16, // 5: roamfs.Inode.last_move:type_name -> roamfs.MoveRecord
 	2,  // 6: roamfs.Inode.seal:type_name -> roamfs.Seal
 	4,  // 7: roamfs.Inode.freeze:type_name -> roamfs.Freeze
 	8,  // 8: roamfs.Seal.manifest_extents:type_name -> roamfs.Extent
@@ -3529,45 +3745,49 @@ var file_fragment_proto_depIdxs = []int32{
 	8,  // 10: roamfs.Slice.extent:type_name -> roamfs.Extent
 	9,  // 11: roamfs.SlicePatch.slices:type_name -> roamfs.Slice
 	0,  // 12: roamfs.Lock.type:type_name -> roamfs.LockType
-	17, // 13: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
-	19, // 14: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
-	20, // 15: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
-	22, // 16: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
-	12, // 17: roamfs.Operation.set_lock:type_name -> roamfs.Lock
-	24, // 18: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
-	29, // 19: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
-	21, // 20: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
-	16, // 21: roamfs.Operation.settle:type_name -> roamfs.Settle
-	25, // 22: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	26, // 23: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	27, // 24: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	30, // 25: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	31, // 26: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	32, // 27: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	33, // 28: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	35, // 29: roamfs.Operation.purge:type_name -> roamfs.Purge
-	34, // 30: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	28, // 31: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
-	18, // 32: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
-	18, // 33: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
-	18, // 34: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
-	8,  // 35: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
-	23, // 36: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	9,  // 37: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	1,  // 38: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	6,  // 39: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	5,  // 40: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	5,  // 41: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	5,  // 42: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
-	2,  // 43: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
-	8,  // 44: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	9,  // 45: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	8,  // 46: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	12, // 13: roamfs.CommitLocks.locks:type_name -> roamfs.Lock
+	20, // 14: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
+	22, // 15: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
+	23, // 16: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
+	25, // 17: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
+	12, // 18: roamfs.Operation.set_lock:type_name -> roamfs.Lock
+	27, // 19: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
+	32, // 20: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
+	24, // 21: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
+	19, // 22: roamfs.Operation.settle:type_name -> roamfs.Settle
+	13, // 23: roamfs.Operation.commit_locks:type_name -> roamfs.CommitLocks
+	28, // 24: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	29, // 25: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	30, // 26: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	33, // 27: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	34, // 28: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	35, // 29: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	36, // 30: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	38, // 31: roamfs.Operation.purge:type_name -> roamfs.Purge
+	37, // 32: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	31, // 33: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
+	14, // 34: roamfs.Operation.revoke_lock_delegation:type_name -> roamfs.RevokeLockDelegation
+	15, // 35: roamfs.Operation.restore_lock_delegation:type_name -> roamfs.RestoreLockDelegation
+	21, // 36: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	21, // 37: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	21, // 38: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
+	8,  // 39: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
+	26, // 40: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	9,  // 41: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	1,  // 42: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	6,  // 43: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	5,  // 44: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	5,  // 45: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	5,  // 46: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
+	2,  // 47: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
+	8,  // 48: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	9,  // 49: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	8,  // 50: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -3575,7 +3795,7 @@ func file_fragment_proto_init() {
 	if File_fragment_proto != nil {
 		return
 	}
-	file_fragment_proto_msgTypes[14].OneofWrappers = []any{
+	file_fragment_proto_msgTypes[17].OneofWrappers = []any{
 		(*Operation_SetAttributes)(nil),
 		(*Operation_SetXattr)(nil),
 		(*Operation_AcquireWrite)(nil),
@@ -3585,6 +3805,7 @@ func file_fragment_proto_init() {
 		(*Operation_SetCopies)(nil),
 		(*Operation_WriteThrough)(nil),
 		(*Operation_Settle)(nil),
+		(*Operation_CommitLocks)(nil),
 		(*Operation_CreateInode)(nil),
 		(*Operation_SetEntry)(nil),
 		(*Operation_ChangeLink)(nil),
@@ -3595,18 +3816,20 @@ func file_fragment_proto_init() {
 		(*Operation_Purge)(nil),
 		(*Operation_ReplaceSlices)(nil),
 		(*Operation_PublishDraft)(nil),
+		(*Operation_RevokeLockDelegation)(nil),
+		(*Operation_RestoreLockDelegation)(nil),
 		(*Operation_DetachSites)(nil),
 	}
-	file_fragment_proto_msgTypes[16].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[20].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[22].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[19].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[23].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3876,7 +3876,10 @@ type Inspect struct {
 	// waited_ns is for how long the sender has waited for it, which restores its position at a new leader or owner.
 	WaitedNs int64 `protobuf:"varint,11,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
 	// sums_slices accepts Grant.omitted_bytes_by_site instead of the slices of a large file.
-	SumsSlices    bool `protobuf:"varint,130,opt,name=sums_slices,json=sumsSlices,proto3" json:"sums_slices,omitempty"`
+	SumsSlices bool `protobuf:"varint,130,opt,name=sums_slices,json=sumsSlices,proto3" json:"sums_slices,omitempty"`
+	// lists_all_locks makes the reply include the shared locks that mounts have granted by themselves, as an exclusive
+	// tested_lock or awaited_lock does.
+	ListsAllLocks bool `protobuf:"varint,112,opt,name=lists_all_locks,json=listsAllLocks,proto3" json:"lists_all_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3956,6 +3959,13 @@ func (x *Inspect) GetWaitedNs() int64 {
 func (x *Inspect) GetSumsSlices() bool {
 	if x != nil {
 		return x.SumsSlices
+	}
+	return false
+}
+
+func (x *Inspect) GetListsAllLocks() bool {
+	if x != nil {
+		return x.ListsAllLocks
 	}
 	return false
 }
@@ -5399,7 +5409,7 @@ const file_message_proto_rawDesc = "" +
 	"\x0eFindReferences\x12\x18\n" +
 	"\aorphans\x18\x01 \x03(\x06R\aorphans\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12#\n" +
-	"\rlists_writers\x18\x03 \x01(\bR\flistsWriters\"\xb1\x02\n" +
+	"\rlists_writers\x18\x03 \x01(\bR\flistsWriters\"\xd9\x02\n" +
 	"\aInspect\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12-\n" +
 	"\vtested_lock\x18\x02 \x01(\v2\f.roamfs.LockR\n" +
@@ -5410,7 +5420,8 @@ const file_message_proto_rawDesc = "" +
 	" \x01(\v2\f.roamfs.LockR\vawaitedLock\x12\x1b\n" +
 	"\twaited_ns\x18\v \x01(\x03R\bwaitedNs\x12 \n" +
 	"\vsums_slices\x18\x82\x01 \x01(\bR\n" +
-	"sumsSlices\"u\n" +
+	"sumsSlices\x12&\n" +
+	"\x0flists_all_locks\x18p \x01(\bR\rlistsAllLocks\"u\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +

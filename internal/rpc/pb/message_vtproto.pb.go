@@ -1365,6 +1365,7 @@ func (m *Inspect) CloneVT() *Inspect {
 	r.AwaitedLock = m.AwaitedLock.CloneVT()
 	r.WaitedNs = m.WaitedNs
 	r.SumsSlices = m.SumsSlices
+	r.ListsAllLocks = m.ListsAllLocks
 	if rhs := m.Fragments; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -5763,6 +5764,18 @@ func (m *Inspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.ListsAllLocks {
+		i--
+		if m.ListsAllLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.WaitedNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedNs))
 		i--
@@ -8529,6 +8542,9 @@ func (m *Inspect) SizeVT() (n int) {
 	}
 	if m.WaitedNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedNs))
+	}
+	if m.ListsAllLocks {
+		n += 3
 	}
 	if m.SumsSlices {
 		n += 3
@@ -17500,6 +17516,26 @@ func (m *Inspect) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsAllLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsAllLocks = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SumsSlices", wireType)
@@ -28320,6 +28356,26 @@ func (m *Inspect) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsAllLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsAllLocks = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SumsSlices", wireType)
