@@ -189,6 +189,18 @@ check_mutant format-of-rows RandomUpgrades 'format lost|old program' \
 check_mutant format-of-command RandomUpgrades 'old program' \
   protocol/state/format.go 'format.Check(version, latest); err != nil' 'format.Check(version, latest); false'
 
+check_mutant lock-revocation RandomLocks 'conflicts with' \
+  protocol/shard/lockdelegation.go 'case isExclusive(lock):' 'case false:'
+
+check_mutant lock-revocation-for-test RandomLocks 'missed the delegated lock' \
+  protocol/shard/lockdelegation.go ' && !isExclusive(inspect.GetTestedLock())' ''
+
+check_mutant lock-revocation-at-proxy RandomLocks 'conflicts with|lost its delegated lock' \
+  protocol/shard/proxy.go ' && !proxy.mayRevokeDelegation(mutation)' ''
+
+check_mutant lock-generation RandomLocks 'conflicts with|fenced lock|is_fenced true' \
+  protocol/state/lockdelegation.go 'inode.LockGeneration > generation' 'false'
+
 # Bash can forget the exit status of a finished job, so each mutant that is caught removes its directory instead.
 wait
 uncaught=$(ls "$work_directory")

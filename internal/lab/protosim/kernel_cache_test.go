@@ -42,10 +42,12 @@ func (mount *mount) dropFromKernel(ids []uint64) {
 func (mount *mount) InvalidateFragments(ids []uint64) {
 	mount.sleepForInvalidation()
 	mount.dropFromKernel(ids)
+	mount.commitDelegatedLocks(func(file uint64) bool { return slices.Contains(ids, file) })
 }
 
 func (mount *mount) InvalidateShard(shard uint32) {
 	mount.sim.counts["invalidation of a shard"]++
 	mount.sleepForInvalidation()
 	maps.DeleteFunc(mount.kernelCache, func(id uint64, _ []kernelEntry) bool { return fragment.GetShard(id) == shard })
+	mount.commitDelegatedLocks(func(file uint64) bool { return fragment.GetShard(file) == shard })
 }

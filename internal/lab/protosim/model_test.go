@@ -131,7 +131,7 @@ func listSubjects(mutation *pb.Mutation) []subject {
 		}
 	}
 	switch update := mutation.GetUpdate(); {
-	case update.GetSetLock() != nil:
+	case update.GetSetLock() != nil || update.GetCommitLocks() != nil:
 		return []subject{{update.Fragment, subjectLock}}
 	case update.GetSetAttributes() != nil && update.GetSetAttributes().Mode != nil:
 		return []subject{{update.Fragment, subjectMode}}
@@ -179,6 +179,9 @@ func (model *model) applyExecute(command *pb.Execute, created uint64) {
 
 func (model *model) applyFences(operations []*pb.Operation) {
 	for _, operation := range operations {
+		if operation.GetRevokeLockDelegation() != nil {
+			model.applyRevocation(operation.Fragment)
+		}
 		if fence := operation.GetFenceMount(); fence != nil {
 			if model.sim.counts["fence"]++; model.sim.forbidsErrors && !model.isHidden[operation.Fragment] {
 				model.sim.reportViolation("live mount %d was fenced on %s", fence.Mount, fragment.Format(operation.Fragment))
@@ -269,6 +272,8 @@ func (model *model) applyUpdate(applied *mutationRecord, update *pb.Operation) {
 		edited.size, edited.records = 0, nil
 	case update.GetSetLock() != nil:
 		model.applyLock(id, applied.mutation.Mount, update.GetSetLock().Type)
+	case update.GetCommitLocks() != nil:
+		model.applyLockCommit(id, applied.mutation.Mount)
 	case applied.treeSource != 0 && update.GetCommitWrite().GetChange() != nil:
 		model.applyRestore(id, update.GetCommitWrite().Change.Size, nil, update.GetCommitWrite().Change.Slices)
 	default:
@@ -296,6 +301,9 @@ func (model *model) applyLock(file, mount uint64, lockType pb.LockType) {
 		if held == pb.LockType_LOCK_TYPE_EXCLUSIVE || lockType == pb.LockType_LOCK_TYPE_EXCLUSIVE {
 			model.sim.reportViolation("mount %d got a lock on %s that conflicts with %v", mount, fragment.Format(file), locks)
 		}
+	}
+	if holders := model.listUnstoredLocks(file); len(holders) > 0 && lockType == pb.LockType_LOCK_TYPE_EXCLUSIVE {
+		model.sim.reportViolation("mount %d got a lock on %s that conflicts with the delegated one of mount %d", mount, fragment.Format(file), holders[0].id)
 	}
 	locks[mount] = lockType
 }

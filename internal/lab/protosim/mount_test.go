@@ -51,6 +51,9 @@ type mount struct {
 	kernelCache    map[uint64][]kernelEntry
 	// returnedVersions has the highest version of each fragment that a read has returned.
 	returnedVersions map[uint64]uint64
+	delegatedLocks   map[uint64]*delegatedLock
+	// acquisitionCounts counts, by file, the requests for its write lease that are in progress.
+	acquisitionCounts map[uint64]int
 	// receiveDelay is how long each message waits unread, as in an overloaded process.
 	receiveDelay time.Duration
 }
@@ -60,7 +63,7 @@ func (sim *simulation) startMount(siteNumber uint32, cacheBytes int) *mount {
 	created := &mount{
 		machineClock: sim.newClock(), sim: sim, site: sim.getSite(siteNumber), id: uint64(100*sim.counts["mount"]) + uint64(siteNumber),
 		lockedSubjects: map[subject]bool{}, isOpen: map[uint64]bool{}, writeLeases: map[uint64]*writeLease{}, returnedVersions: map[uint64]uint64{},
-		kernelCache: map[uint64][]kernelEntry{},
+		kernelCache: map[uint64][]kernelEntry{}, delegatedLocks: map[uint64]*delegatedLock{}, acquisitionCounts: map[uint64]int{},
 	}
 	created.scheduler = task.NewScheduler(created.Now)
 	created.TaskRuntime = holder.NewTaskRuntime(created.scheduler)

@@ -143,11 +143,14 @@ func (mount *mount) sendMutation(record *mutationRecord) *pb.Reply {
 
 // sendInterruptible sends record.mutation until ctx ends, and checks its outcome.
 func (mount *mount) sendInterruptible(ctx context.Context, record *mutationRecord) (reply *pb.Reply) {
+	if update := record.mutation.GetUpdate(); update.GetAcquireWrite() != nil {
+		defer mount.suspendLockDelegation(update.Fragment)()
+	}
 	sim, startTime, affected := mount.sim, mount.sim.loop.GetElapsedTime(), fragment.ListAffected(record.mutation)
 	mount.unresolved, record.startTick = append(mount.unresolved, record), sim.takeTick()
 	var err error
 	isWriteThrough := record.mutation.GetUpdate().GetWriteThrough() != nil
-	if record.treeSource != 0 || isWriteThrough {
+	if record.treeSource != 0 || isWriteThrough || record.mutation.GetUpdate().GetCommitLocks() != nil {
 		reply, err = mount.session.MutateWithRecall(ctx, record.mutation)
 	} else {
 		reply, err = mount.session.Mutate(ctx, record.mutation, mount.dropFromKernel)

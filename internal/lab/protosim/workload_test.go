@@ -177,15 +177,19 @@ func (load *workload) changeAttributes(mount *mount) {
 }
 
 func (load *workload) lockRandomFile(mount *mount) {
-	file := load.drawFragment(false)
-	if file == 0 {
-		return
+	if file := load.drawFragment(false); file != 0 {
+		mount.holdLock(file, drawElement(load.sim, []pb.LockType{pb.LockType_LOCK_TYPE_SHARED, pb.LockType_LOCK_TYPE_EXCLUSIVE}))
 	}
+}
+
+// holdLock tries once to lock file, and holds the lock for a random time.
+func (mount *mount) holdLock(file uint64, lockType pb.LockType) {
 	defer mount.lockSubjects(subject{file, subjectLock})()
-	if mount.setLock(file, drawElement(load.sim, []pb.LockType{pb.LockType_LOCK_TYPE_SHARED, pb.LockType_LOCK_TYPE_EXCLUSIVE})).Code == pb.Code_CODE_ERRNO {
+	duration := mount.sim.drawDuration(500 * time.Millisecond)
+	if lockType == pb.LockType_LOCK_TYPE_SHARED && mount.holdDelegatedLock(file, duration) || mount.setLock(file, lockType).Code == pb.Code_CODE_ERRNO {
 		return
 	}
-	mount.scheduler.Sleep(load.sim.drawDuration(500 * time.Millisecond))
+	mount.scheduler.Sleep(duration)
 	for mount.setLock(file, pb.LockType_LOCK_TYPE_UNLOCK).Code == pb.Code_CODE_UNREACHABLE {
 		mount.scheduler.Sleep(time.Second)
 	}

@@ -19,14 +19,6 @@ import (
 // replaces the owner's copy. It precedes the acknowledgement of a recall, each other lock request, and each change of the
 // file's bytes. protocol/state/lockdelegation.go has the invariants.
 
-const (
-	// lockCommitDelay is how long a delegated lock stays unknown to the owner. A shorter one causes no message, and a
-	// longer one depends on the lease no more.
-	lockCommitDelay = 100 * time.Millisecond
-	// minDelegatingLease is what must remain of the lease, so that the commit arrives before its end.
-	minDelegatingLease = time.Second
-)
-
 // uncommittedLocks states that confirmedLocks.locks differs from the owner's copy. confirmedLocks.mutex guards it, and
 // it has a reference on the inodeState.
 type uncommittedLocks struct {
@@ -50,7 +42,7 @@ func (volume *Volume) changeDelegatedLock(file *inodeState, lock *pb.Lock, holde
 	defer confirmed.mutex.Unlock()
 	// A recall ends the lease before it takes this mutex, so it either finds this change or prevents it.
 	view, isLeased := volume.session.Peek(file.id, session.Query{})
-	if !isLeased || !state.DelegatesLocks(view.Inode) || view.Expiry.Sub(clock.Now()) < minDelegatingLease || file.delegationSuspensionCount.Load() > 0 {
+	if !isLeased || !state.DelegatesLocks(view.Inode) || view.Expiry.Sub(clock.Now()) < state.MinDelegatingLease || file.delegationSuspensionCount.Load() > 0 {
 		return false
 	}
 	inode, locks := view.Inode, state.ReplaceLocks(confirmed.locks, lock.CloneVT())
@@ -87,7 +79,7 @@ func (volume *Volume) changeDelegatedLock(file *inodeState, lock *pb.Lock, holde
 // scheduleLockCommitLocked follows a change of uncommitted locks. The release of a stored lock is not delayed, because that lock holds back moves.
 func (volume *Volume) scheduleLockCommitLocked(file *inodeState, isRelease bool) {
 	confirmed := &file.getLockTable().confirmed
-	uncommitted, delay := confirmed.uncommitted, lockCommitDelay
+	uncommitted, delay := confirmed.uncommitted, state.LockCommitDelay
 	uncommitted.changeCount++
 	if len(confirmed.locks) == 0 && !uncommitted.mayBeStored {
 		volume.endUncommittedLocked(file)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -17,8 +18,15 @@ import (
 //   - A revocation raises lock_generation, which fences the locks that it has missed: CommitLocks rejects them, and
 //     their mount sees the loss in every later inode.
 
-// MaxDelegatedLockCount bounds the locks of one CommitLocks.
-const MaxDelegatedLockCount = 64
+const (
+	// MaxDelegatedLockCount bounds the locks of one CommitLocks.
+	MaxDelegatedLockCount = 64
+	// LockCommitDelay is how long a delegated lock stays unknown to the owner. A shorter lock causes no message, and a
+	// longer one no longer depends on the lease.
+	LockCommitDelay = 100 * time.Millisecond
+	// MinDelegatingLease is what must remain of the lease, so that the commit arrives before its end.
+	MinDelegatingLease = time.Second
+)
 
 // DelegatesLocks reports whether a read lease on inode proves that the file has no exclusive lock.
 func DelegatesLocks(inode *pb.Inode) bool {
