@@ -42,7 +42,7 @@ func (r *promisesRun) listProfileWorkers(profile string, clientCount int) (worke
 		for _, mount := range site.Mounts {
 			workers = append(workers, worker{mount.ID, site.Name, profile, clientCount, []string{"--mount", mount.Path}})
 		}
-		if files := site.Mounts[0]; slices.Contains([]string{workload.ProfileGeneral, workload.ProfileMethods, workload.ProfileLocks, workload.ProfileSealing}, profile) {
+		if files := site.Mounts[0]; slices.Contains([]string{workload.ProfileGeneral, workload.ProfileMethods, workload.ProfileLocks, workload.ProfileSharedLocks, workload.ProfileSealing}, profile) {
 			workers = append(workers, worker{
 				site.Name + "-go-" + profile, site.Name, profile, clientCount, []string{"--cluster", files.ClusterPath, "--cert", files.CertificatePath},
 			})
@@ -55,7 +55,7 @@ func (r *promisesRun) listProfileWorkers(profile string, clientCount int) (worke
 func (r *promisesRun) listLoadWorkers() []worker {
 	workers := r.listWorkers()
 	clientCounts := map[string]int{
-		workload.ProfileLocks: r.options.GroupCount, workload.ProfileAppendFlag: r.options.GroupCount, workload.ProfileSealing: r.options.GroupCount, workload.ProfileMappings: 1,
+		workload.ProfileLocks: r.options.GroupCount, workload.ProfileSharedLocks: r.options.GroupCount, workload.ProfileAppendFlag: r.options.GroupCount, workload.ProfileSealing: r.options.GroupCount, workload.ProfileMappings: 1,
 	}
 	for _, profile := range workload.ListProfileNames() {
 		if profile != workload.ProfileGeneral && slices.Contains(r.options.Profiles, profile) {

@@ -198,7 +198,7 @@ check_mutant lock-revocation-for-test RandomLocks 'missed the delegated lock' \
 check_mutant lock-revocation-at-proxy RandomLocks 'conflicts with|lost its delegated lock' \
   protocol/shard/proxy.go ' && !proxy.mayRevokeDelegation(mutation)' ''
 
-check_mutant lock-generation RandomLocks 'conflicts with|fenced lock|is_fenced true' \
+check_mutant lock-generation EachStepOfLockRevocation 'conflicts with|fenced lock|is_fenced true' \
   protocol/state/lockdelegation.go 'inode.LockGeneration > generation' 'false'
 
 # Bash can forget the exit status of a finished job, so each mutant that is caught removes its directory instead.

@@ -161,7 +161,7 @@ func (mount *mount) useLockedFile(file uint64, exclusiveChance float64) {
 	case sim.drawChance(0.03):
 		mount.saveFile(file, true)
 	case sim.drawChance(0.03):
-		mount.moveFragments(drawElement(sim, sim.sites).number, file)
+		mount.requestMove([]uint64{file}, drawElement(sim, sim.sites).number, sim.drawChance(0.5))
 	default:
 		mount.readFragment(file, query{})
 		mount.holdLock(file, pb.LockType_LOCK_TYPE_SHARED)

@@ -8,8 +8,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/lab/history"
 )
 
-// checkLostLocks checks the descriptors of a counter, whose locks are all exclusive. A descriptor has
-// certainly lost its lock once another one has locked the file after it. No read or change that is
+// checkLostLocks checks the descriptors of a counter. Each takes only shared locks or only exclusive ones. It has
+// certainly lost its lock once another one has got a conflicting lock after it. No read or change that is
 // called after that may succeed, even if it locks again, and no fsync once it has reported the loss.
 func (c *checker) checkLostLocks(operations []*history.Operation) {
 	var locks []*history.Operation
@@ -31,7 +31,8 @@ func (c *checker) checkLostLocks(operations []*history.Operation) {
 			continue
 		}
 		index := slices.IndexFunc(locks[first:], func(other *history.Operation) bool {
-			return other.Handle != operation.Handle && locks[first].Precedes(other) && other.Precedes(operation)
+			isConflict := other.Kind == history.KindLock || locks[first].Kind == history.KindLock
+			return isConflict && other.Handle != operation.Handle && locks[first].Precedes(other) && other.Precedes(operation)
 		})
 		if index < 0 {
 			continue

@@ -16,6 +16,10 @@ const (
 	unlockPercent = 20
 	// lossProbeCount is how many times a holder gets EIO before it closes its descriptor.
 	lossProbeCount = 6
+	// sharedUnlockPercent is unlockPercent for a shared lock.
+	sharedUnlockPercent = 50
+	// A counter of ProfileSharedLocks is locked exclusively for updateDuration of each updatePeriod.
+	updatePeriod, updateDuration = 9 * time.Second, time.Second
 )
 
 // runLockLoad competes for the locks of counters until ctx ends.
@@ -81,6 +85,47 @@ func (c *client) updateCounter(ctx context.Context, h *handle) {
 			failureCount++
 		case operation.Kind != history.KindSync && c.drawChance(unlockPercent):
 			return
+		}
+	}
+}
+
+// runSharedLockLoad reads counters under shared locks until ctx ends. All clients update a counter in the same short part of
+// each updatePeriod, so its shared locks are delegated in between, and some are held when the exclusive ones begin.
+func (c *client) runSharedLockLoad(ctx context.Context) {
+	for ; ctx.Err() == nil; c.pauseUnderLock() {
+		counters := c.chooseArea().readCounters
+		index := c.random.IntN(len(counters))
+		o := counters[index]
+		if !c.canLock(o) {
+			continue
+		}
+		h := c.openHandle(o, os.O_RDWR)
+		if h == nil {
+			continue
+		}
+		phase := (time.Duration(time.Now().UnixNano()) + time.Duration(index)*updatePeriod/time.Duration(len(counters))) % updatePeriod
+		if phase >= updateDuration {
+			c.readCounter(ctx, h)
+		} else if c.lockHandle(h).IsSuccessful() {
+			c.updateCounter(ctx, h)
+		}
+		c.closeHandle(h)
+	}
+}
+
+// readCounter takes a shared lock through h, and reads under it like updateCounter.
+func (c *client) readCounter(ctx context.Context, h *handle) {
+	if !c.runOnHandle(h, &history.Operation{Kind: history.KindLockShared}, func() error { return h.TryLock(h.object.lockKind, false) }) {
+		return
+	}
+	for failureCount := 0; ctx.Err() == nil && failureCount < lossProbeCount; c.pauseUnderLock() {
+		read := &history.Operation{Kind: history.KindRead, Count: 1}
+		isSuccessful := c.runOnHandle(h, read, func() (err error) { read.Runs, err = readRuns(h, 0, 1); return err })
+		if isSuccessful && c.drawChance(sharedUnlockPercent) {
+			return
+		}
+		if !isSuccessful && read.Errno != syscall.EHOSTUNREACH {
+			failureCount++
 		}
 	}
 }

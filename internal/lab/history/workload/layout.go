@@ -51,6 +51,7 @@ type area struct {
 	// These are used only by the other profiles than ProfileGeneral.
 	siblings, overwritten, counters    []*object
 	resized, journal, slots, published *object
+	readCounters                       []*object
 	flagJournal                        *object
 }
 
@@ -151,12 +152,16 @@ func buildArea(directory, heldAt string) *area {
 		build("a/fcntl-counter", history.ClassCounter, object{}),
 		build("b/c/process-counter", history.ClassCounter, object{lockKind: LockProcess}),
 	}
+	a.readCounters = []*object{
+		build("b/flock-read-counter", history.ClassCounter, object{lockKind: LockFlock}),
+		build("a/fcntl-read-counter", history.ClassCounter, object{}),
+	}
 	return a
 }
 
 // listObjects returns the objects of all profiles, except the attributes.
 func (a *area) listObjects() []*object {
-	return slices.Concat(a.objects, a.siblings, a.overwritten, a.counters, []*object{a.resized, a.journal, a.flagJournal, a.slots, a.published})
+	return slices.Concat(a.objects, a.siblings, a.overwritten, a.counters, a.readCounters, []*object{a.resized, a.journal, a.flagJournal, a.slots, a.published})
 }
 
 // findObject returns the most popular object of class.

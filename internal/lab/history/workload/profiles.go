@@ -22,6 +22,8 @@ const (
 	ProfileMappings = "mappings"
 	// ProfileLocks updates counters under locks that it holds long enough to lose them in a fault.
 	ProfileLocks = "locks"
+	// ProfileSharedLocks reads counters under shared locks, which mounts grant by themselves, and updates them rarely.
+	ProfileSharedLocks = "shared-locks"
 	// ProfileSiblings overwrites and reads the few small files of one directory from all mounts.
 	ProfileSiblings = "siblings"
 	// ProfileAppendFlag appends with RWF_APPEND through descriptors without O_APPEND, beside plain appends.
@@ -33,7 +35,7 @@ const (
 var loadsByProfile = map[string]func(*client, context.Context){
 	ProfileGeneral: (*client).runGeneralLoad, ProfileMethods: (*client).runMethodLoad,
 	ProfileMappings: (*client).runMethodLoad, ProfileLocks: (*client).runLockLoad, ProfileSiblings: (*client).runSiblingLoad,
-	ProfileAppendFlag: (*client).runAppendFlagLoad, ProfileSealing: (*client).runSealingLoad,
+	ProfileAppendFlag: (*client).runAppendFlagLoad, ProfileSealing: (*client).runSealingLoad, ProfileSharedLocks: (*client).runSharedLockLoad,
 }
 
 // ListProfileNames returns the names of all profiles.
