@@ -44,7 +44,9 @@ func (mount *mount) holdDelegatedLock(file uint64, duration time.Duration) bool 
 	mount.delegatedLocks[file] = lock
 	mount.scheduler.Sleep(min(duration, state.LockCommitDelay))
 	if duration > state.LockCommitDelay {
-		mount.commitDelegatedLock(file)
+		for !mount.commitDelegatedLock(file) {
+			mount.scheduler.Sleep(time.Second)
+		}
 		mount.scheduler.Sleep(duration - state.LockCommitDelay)
 	}
 	wasFenced := lock.isFenced
