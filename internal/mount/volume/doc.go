@@ -16,8 +16,8 @@
 //   - A read of a file never waits for a mutation, because that mutation's recalls may wait for the read.
 //
 // Locks are taken in this order: names, a directory's operation lock, a file's lock table, a file's
-// operation lock, one writeLease.mutex, then a stripe of the state table or a shard of the session.
-// Only the first four are held during a request.
+// operation lock, the commit of its locks, one writeLease.mutex or confirmedLocks.mutex, then a stripe of the state table
+// or a shard of the session. Only the first five are held during a request.
 //
 // journal/client-writes.md and journal/client-reads.md explain the design.
 package volume
