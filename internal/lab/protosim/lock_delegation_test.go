@@ -162,7 +162,7 @@ func (mount *mount) useLockedFile(file uint64, exclusiveChance float64) {
 		mount.testExclusiveLock(file)
 	case sim.drawChance(0.03):
 		mount.saveFile(file, true)
-	case sim.drawChance(0.03):
+	case sim.drawChance(0.04):
 		mount.requestMove([]uint64{file}, drawElement(sim, sim.sites).number, sim.drawChance(0.5))
 	default:
 		mount.readFragment(file, query{})
