@@ -33,7 +33,7 @@ the kernel, so they need no owner, and no application's thread is inspected.
 My first plan took "the forced walk is blocked" for the proof. A revalidation allocates memory and sends a request, and can be in the same state in either. I also planned to probe a renamed dentry under its old and then its new
 name, but a discarded dentry keeps its timeout and is hashed again by the move. The probe now waits until the rename's reply is processed.
 
-**For longer timeouts.** No step waits for a name's timeout, and the work is proportional to the names that have changed. The background expiration and `MoveName` still rely on the records' expiry.
+**For longer timeouts.** No step waits for a name's timeout, and the work is proportional to the names that have changed. [kept-missing-names.md](kept-missing-names.md) builds on that.
 
 **A new mode** had two more such waits. The reply could not be ignored, so it waited for the expiration; it now waits only for the attributes' own timeout. And the mount's own `chown`, which makes the kernel
 store a mode, waited 1 s for the lock that the requester held; the requester now goes on once that call is blocked and no request holds the lock.

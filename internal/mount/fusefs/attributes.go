@@ -2,11 +2,13 @@ package fusefs
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
@@ -77,7 +79,9 @@ func (fs *fileSystem) getAttributes(request request) error {
 	if err := fs.checkPinnedAttributes(request, &attributes); err != nil {
 		return err
 	}
-	fs.cache.AdmitWalk(&attributes, fs.backend.ListDirectory)
+	if err := fs.admitWalk(request, &attributes); err != nil {
+		return err
+	}
 	if fs.cache.MayHaveStores(request.id) { // tar takes a file without blocks for one hole.
 		attributes.AllocatedBytes = attributes.Size
 	}
@@ -89,6 +93,19 @@ func (fs *fileSystem) getAttributes(request request) error {
 		output.SetTimeout(0)
 	}
 	return nil
+}
+
+// admitWalk is kernelcache.Cache.AdmitWalk for a GETATTR. fstat(2) is never repeated, and no stat holds a lock.
+func (fs *fileSystem) admitWalk(request request, attributes *volume.Attributes) error {
+	mayRepeat := func() bool {
+		isStat := hasCallNumber(request.readSystemCall(), unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX)
+		return !isStat && !fs.retries.mayBeRepetition(request.Pid)
+	}
+	err := fs.cache.AdmitWalk(attributes, fs.backend.ListDirectory, mayRepeat)
+	if err != nil && attributes.IsPinned && !mayRepeat() {
+		return fmt.Errorf("the owner of directory %s is unreachable, and its cached names are not expired: %w", fragment.Format(request.id), syscall.EHOSTUNREACH)
+	}
+	return err
 }
 
 func (request request) replyAttributes(grant *kernelcache.Grant, attributes *volume.Attributes) *fuse.AttrOut {

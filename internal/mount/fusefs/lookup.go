@@ -3,6 +3,7 @@ package fusefs
 import (
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -29,8 +30,10 @@ func (fs *fileSystem) lookUpName(request request) error {
 	lookup := fs.cache.BeginLookup(kernelName, request.Pid)
 	var entry volume.Entry
 	var mayCache bool
+	var version kernelcache.DirectoryVersion
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
 		mayCache = fs.mayCacheNames(request) && !isGuardedName(name.Name)
+		version = fs.getKeptVersion(request, mayCache)
 		if entry, err = fs.backend.LookUpForWalk(request.getReadContext(), name.Directory, name.Name); err != nil || entry.Attributes.ID == 0 {
 			return entry.Attributes, err
 		}
@@ -55,15 +58,19 @@ func (fs *fileSystem) lookUpName(request request) error {
 	}
 	fs.recordJournalLookup(request.Pid, kernelName)
 	output := fusedev.NewOutput[fuse.EntryOut](request.Request)
-	if entry.Attributes.ID != 0 {
-		fs.cache.AdmitWalk(&entry.Attributes, fs.backend.ListDirectory)
+	var timeout time.Duration
+	if entry.Attributes.ID == 0 {
+		timeout = grant.AddMissingName(kernelName, version, entry.Expiry)
+	} else {
+		// An error would detach the dentry. The attributes then have no timeout, so the walk sends a GETATTR next.
+		_ = fs.cache.AdmitWalk(&entry.Attributes, fs.backend.ListDirectory, func() bool { return true })
 		grant.KeepSize(&entry.Attributes, request.Pid)
 		fs.fillInode(kernelName, output, &grant, &entry.Attributes)
 		if !entry.Attributes.IsSealed { // Only a recall of the inode expires its name before a chown.
 			entry.Expiry = min(entry.Expiry, max(entry.Attributes.Expiry, entry.Attributes.BufferExpiry))
 		}
+		timeout = grant.AddLookup(kernelName, entry.Attributes.ID, entry.Expiry, request.getThread())
 	}
-	timeout := grant.AddLookup(kernelName, entry.Attributes.ID, entry.Expiry, request.getThread())
 	if !mayCache {
 		timeout = 0
 	}
@@ -72,6 +79,18 @@ func (fs *fileSystem) lookUpName(request request) error {
 	}
 	request.finishGrant(&grant)
 	return nil
+}
+
+// getKeptVersion returns the version of the directory of request, or zero if no missing name may be kept in it.
+func (fs *fileSystem) getKeptVersion(request request, mayCache bool) kernelcache.DirectoryVersion {
+	if !mayCache || fragment.IsSealed(request.id) {
+		return kernelcache.DirectoryVersion{}
+	}
+	directory, isCached := fs.backend.GetCachedAttributes(request.id)
+	if !isCached {
+		return kernelcache.DirectoryVersion{}
+	}
+	return kernelcache.GetDirectoryVersion(&directory)
 }
 
 // takeSelfRenameRetry reports whether the kernel must and can repeat a rename of the removed name onto itself. It may have found

@@ -59,6 +59,8 @@ type memoryBackend struct {
 	contention  Contention
 	// directoryMask has the permission bits that directories lack.
 	directoryMask uint32
+	// namesVersion is the data version of each directory.
+	namesVersion uint64
 }
 
 type memoryFile struct {
@@ -124,6 +126,7 @@ func (backend *memoryBackend) checkConnection(id uint64) error {
 
 func (backend *memoryBackend) getAttributesLocked(id uint64) volume.Attributes {
 	attributes := volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777&^backend.directoryMask, UID: uint32(syscall.Getuid()), LinkCount: 1, Expiry: backend.getExpiryLocked(id), IsSealed: fragment.IsSealed(id)}
+	attributes.DataVersion = backend.namesVersion
 	if file := backend.files[id]; file != nil {
 		attributes.Mode, attributes.Size, attributes.DataVersion = syscall.S_IFREG|file.mode, uint64(len(file.data)), file.version
 		if backend.contention.IsMutating {
@@ -136,6 +139,7 @@ func (backend *memoryBackend) getAttributesLocked(id uint64) volume.Attributes {
 func (backend *memoryBackend) createLocked(name string) *memoryFile {
 	file := &memoryFile{backend: backend, mode: 0o666, id: fragment.NewID(1, 0, uint64(len(backend.files)+1), false)}
 	backend.names[name], backend.files[file.id] = file.id, file
+	backend.namesVersion++
 	return file
 }
 
@@ -157,7 +161,9 @@ func (backend *memoryBackend) changeRemotely(id uint64, isExpired bool, change f
 		backend.mutex.Lock()
 		backend.recalled, backend.leased[id] = 0, false
 	}
-	change()
+	if change(); fragment.IsDirectory(id) {
+		backend.namesVersion++
+	}
 }
 
 // The lookup of refusedName fails as in a cut.
@@ -269,6 +275,7 @@ func (backend *memoryBackend) Rename(_ context.Context, _ *pb.Credentials, sourc
 		return syscall.ENOENT
 	}
 	backend.names[source.Name], backend.names[target.Name] = backend.names[target.Name], backend.names[source.Name]
+	backend.namesVersion++
 	if flags&unix.RENAME_EXCHANGE == 0 {
 		delete(backend.names, source.Name)
 	}

@@ -2,12 +2,16 @@ package kernelcache
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/listing"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -17,7 +21,9 @@ import (
 // expiration would be a deadlock. So a reply is sent as soon as it is right for both: when no name that has a timeout differs
 // from a listing that began after the request. The names that do differ lose their timeouts without the lock (NameProber).
 //
-// None of this relies on the end of a name's timeout. journal/directory-lock-deadlock.md has the alternatives.
+// If the listing or the probes fail, the names' timeouts end the wait. Kept names have none, so the request then fails with
+// ErrAdmissionStalled. Its call releases the lock, and the repetition waits in its path walk, which holds none.
+// journal/directory-lock-deadlock.md has the alternatives.
 
 const (
 	// stallDuration outlasts the wait for unprocessed replies. A longer wait, while no request holds the lock, is a deadlock.
@@ -26,7 +32,12 @@ const (
 	maxProbeDelay = 100 * time.Millisecond
 	// maxProbeConcurrency limits the names of one directory that are probed at once.
 	maxProbeConcurrency = 16
+	// lastAdmissionTimeout is the wait of a call that the kernel may not repeat. It outlasts the failures of many that hold the lock in turn.
+	lastAdmissionTimeout = 10 * lease.Duration
 )
+
+// ErrAdmissionStalled is the result of AdmitWalk for a request that may hold the lock which the expiration of kept names needs.
+var ErrAdmissionStalled = fmt.Errorf("the directory's outdated names were not expired in time: %w", syscall.ESTALE)
 
 // NameProber examines and changes the kernel's dentries without the lock of their directory. Its methods wait for no lease.
 type NameProber interface {
@@ -41,9 +52,14 @@ func (cache *Cache) SetNameProber(prober NameProber) { cache.prober = prober }
 
 // AdmitWalk must precede a reply with attributes, and follow the start of its Grant. For a blocked directory, it
 // returns when the names are expired, or when those that are left agree with the result of listDirectory.
-func (cache *Cache) AdmitWalk(attributes *volume.Attributes, listDirectory func(context.Context, uint64) (volume.Listing, error)) {
+// mayRepeat reports whether the kernel would repeat the call after ESTALE, and only chooses how soon that may be the result.
+func (cache *Cache) AdmitWalk(attributes *volume.Attributes, listDirectory func(context.Context, uint64) (volume.Listing, error), mayRepeat func() bool) error {
+	if !fragment.IsDirectory(attributes.ID) {
+		return nil
+	}
+	cache.blockOutdatedNames(attributes)
 	if !cache.mayBeExpiring(attributes.ID) {
-		return
+		return nil
 	}
 	for _, nodeID := range cache.listNodeIDs(attributes.ID) {
 		for running := cache.getExpiration(nodeID); running.blocksWalks(); running = cache.getExpiration(nodeID) {
@@ -51,13 +67,44 @@ func (cache *Cache) AdmitWalk(attributes *volume.Attributes, listDirectory func(
 				continue
 			}
 			current, err := running.listUntilDone(attributes.ID, listDirectory)
-			if err == nil && cache.waitUntilCurrent(nodeID, running, current.Entries) && cache.keepAttributesInvalid(nodeID, running, attributes) {
+			deadline := running.getAdmissionDeadline(err == nil, mayRepeat)
+			if err == nil && cache.waitUntilCurrent(nodeID, running, current.Entries, deadline) && cache.keepAttributesInvalid(nodeID, running, attributes) {
 				attributes.Expiry = 0
 				break
 			}
-			<-running.done
+			if !running.waitUnlessStalled(deadline) {
+				cache.updateNode(nodeID, func(directory *node) { directory.hasStalled = true })
+				attributes.Expiry = 0
+				return ErrAdmissionStalled
+			}
 		}
 	}
+	return nil
+}
+
+// getAdmissionDeadline returns when a request that has just tried to list the directory stops waiting for running.
+func (running *expiration) getAdmissionDeadline(isListed bool, mayRepeat func() bool) instant {
+	switch now := getNow(); {
+	case !running.hasKeptNames:
+		return now.addDuration(UnlimitedTimeout)
+	case !isListed: // The owner is unreachable, and the call must be refused in time.
+		return now.addDuration(maxAttributeValidity)
+	case mayRepeat():
+		return max(running.startedAt.addDuration(lease.Duration), now.addDuration(ReplyMargin))
+	default:
+		return now.addDuration(lastAdmissionTimeout)
+	}
+}
+
+// waitUnlessStalled reports whether running has ended. After deadline, it waits only while the kernel accepts notifications.
+func (running *expiration) waitUnlessStalled(deadline instant) bool {
+	for timeout := max(deadline.getRemainingTime(), settleInterval); timeout > 0; {
+		if running.waitFor(timeout) {
+			return true
+		}
+		timeout = instant(running.notifiedAt.Load()).addDuration(stallDuration).getRemainingTime()
+	}
+	return false
 }
 
 // listUntilDone cancels the listing at the end of running, because it may need another site and take longer.
@@ -89,13 +136,13 @@ func (cache *Cache) keepAttributesInvalid(nodeID uint64, running *expiration, at
 	return !running.waitFor(expiry.getRemainingTime())
 }
 
-// waitUntilCurrent reports whether, before the end of running, no name that differs from entries has a timeout.
-func (cache *Cache) waitUntilCurrent(nodeID uint64, running *expiration, entries []*pb.Entry) bool {
+// waitUntilCurrent reports whether, before deadline and the end of running, no name that differs from entries has a timeout.
+func (cache *Cache) waitUntilCurrent(nodeID uint64, running *expiration, entries []*pb.Entry, deadline instant) bool {
 	cache.updateNode(nodeID, (*node).pruneNames)
 	idleSince, probeTime, probeDelay := getNow(), getNow(), settleInterval
 	var kernelExpiry instant // The kernel ends the timeouts of all outdated names by itself then.
 	defer func() {
-		if now := getNow(); now >= kernelExpiry && now > idleSince.addDuration(stallDuration) {
+		if now := getNow(); now >= min(kernelExpiry, deadline) && now > idleSince.addDuration(stallDuration) {
 			cache.RecordWaitTimeout()
 		}
 	}()
@@ -107,14 +154,14 @@ func (cache *Cache) waitUntilCurrent(nodeID uint64, running *expiration, entries
 		for _, record := range outdated {
 			kernelExpiry = max(kernelExpiry, record.expiry.addDuration(-ReplyMargin))
 		}
-		if getNow() >= probeTime && cache.probeNames(nodeID, running, outdated) {
+		if getNow() >= probeTime && getNow() < deadline && cache.probeNames(nodeID, running, outdated) {
 			probeTime, probeDelay = getNow().addDuration(probeDelay), min(2*probeDelay, maxProbeDelay)
 			continue
 		}
 		if cache.HasLocker(nodeID) {
 			idleSince = getNow()
 		}
-		if running.waitFor(settleInterval) {
+		if running.waitFor(settleInterval) || getNow() >= deadline {
 			return false
 		}
 	}

@@ -94,6 +94,8 @@ type node struct {
 	followedName volume.Name
 	followedAt   instant
 	directoryState
+	// hasStalled states that a request for the directory has got ErrAdmissionStalled. Its repetition must not get that too.
+	hasStalled bool
 	// missingNames has the negative dentries of a sealed or detached directory.
 	missingNames map[string]struct{}
 	// detachedRoot, if not 0, is the node ID of a nameless directory above this node. That one lists its tree in detachedNodeIDs.

@@ -6,6 +6,7 @@
 //   - A timeout ends ReplyMargin before the lease expiry, so a paused process serves nothing stale.
 //     The kernel counts a timeout from when it processes the reply; one that was written too late
 //     for the margin is revoked at once.
+//   - A missing name can have no timeout. The kernel then gets its directory's attributes only at the same version (keptnames.go).
 //   - A result gets no timeout if an invalidation began after its Grant did.
 //   - A dentry is dropped only if its name is missing or its inode has no name (expiration.go).
 //   - Attributes that another mount has changed are stored by the kernel only after the timeouts of the old ones.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 )
 
 // A name is only ever expired, which makes the kernel revalidate its dentry. Dropping the dentry, as the
@@ -33,11 +34,16 @@ const (
 // expiration empties the names of one directory.
 type expiration struct {
 	// done is closed when no name has a timeout.
-	done chan struct{}
+	done      chan struct{}
+	startedAt instant
+	// hasKeptNames states that no timeout ends it.
+	hasKeptNames bool
 	// isBlocking states that the kernel gets the directory's attributes before done only through AdmitWalk.
 	isBlocking atomic.Bool
 	// lastProgress is the latest instant at which the directory's lock was needed and not blocked on.
 	lastProgress atomic.Int64
+	// notifiedAt is the latest instant at which a name was expired.
+	notifiedAt atomic.Int64
 	// probeMutex is held during probeNames.
 	probeMutex sync.Mutex
 }
@@ -107,8 +113,10 @@ func (cache *Cache) startExpiration(nodeID uint64) (running *expiration) {
 		if running = directory.expiration; running != nil {
 			return
 		}
-		if directory.pruneNames(); len(directory.names) > 0 {
-			running = &expiration{done: make(chan struct{})}
+		hasKeptNames := len(directory.kept.names) > 0
+		directory.pruneNames()
+		if directory.recordKeptNames(); len(directory.names) > 0 {
+			running = &expiration{done: make(chan struct{}), startedAt: getNow(), hasKeptNames: hasKeptNames}
 			running.lastProgress.Store(int64(getNow()))
 			directory.expiration = running
 			cache.expirationCount.Add(1)
@@ -151,9 +159,10 @@ func (cache *Cache) expireNames(nodeID uint64, state directoryState, running *ex
 	ctx, finish := context.WithTimeout(context.Background(), expiry.getRemainingTime())
 	defer finish()
 	go func() {
-		if cache.notifyNames(ctx, nodeID, state, running) {
-			finish()
+		for !cache.notifyNames(ctx, nodeID, state, running) && clock.SleepFor(ctx, lease.Duration) == nil {
+			continue // The kernel has rejected a notification, and a kept name has no timeout to wait for.
 		}
+		finish()
 	}()
 	<-ctx.Done()
 }
@@ -175,6 +184,7 @@ func (cache *Cache) notifyNames(ctx context.Context, nodeID uint64, state direct
 		} else if !cache.waitForUnlock(ctx, nodeID, markProgress) || !cache.checkNotification(cache.kernel.InvalidateName(nodeID, name, true)) {
 			return false
 		}
+		running.notifiedAt.Store(int64(getNow()))
 	}
 	return lastExpiry == 0 || clock.SleepFor(ctx, lastExpiry.getRemainingTime()) == nil
 }

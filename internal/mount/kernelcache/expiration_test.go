@@ -57,9 +57,9 @@ func TestBlockedDirectoryAdmitsWalkOnlyIfItsNamesAreCurrent(t *testing.T) {
 
 			cache.InvalidateFragments([]uint64{fragment.RootID})
 			attributes.Mode = syscall.S_IFDIR | scenario.mode
-			cache.AdmitWalk(&attributes, func(context.Context, uint64) (volume.Listing, error) {
+			_ = cache.AdmitWalk(&attributes, func(context.Context, uint64) (volume.Listing, error) {
 				return volume.Listing{Entries: scenario.entries}, nil
-			})
+			}, nil)
 			if isEarly := cache.IsBlocked(fragment.RootID); isEarly != scenario.isAdmitted || isEarly && attributes.Expiry != 0 {
 				t.Errorf("admission before the timeouts ended is %t with expiry %d, expected %t with no expiry", isEarly, attributes.Expiry, scenario.isAdmitted)
 			}
@@ -77,7 +77,7 @@ func TestWalkDoesNotWaitForAListingAfterTheExpiration(t *testing.T) {
 	grant := cache.BeginGrant()
 	grant.AddLookup(Name{fuse.FUSE_ROOT_ID, "missing"}, 0, attributes.Expiry, Caller{})
 	cache.InvalidateFragments([]uint64{fragment.RootID})
-	cache.AdmitWalk(&attributes, func(ctx context.Context, _ uint64) (volume.Listing, error) {
+	_ = cache.AdmitWalk(&attributes, func(ctx context.Context, _ uint64) (volume.Listing, error) {
 		close(kernel.unlocked)
 		select {
 		case <-ctx.Done():
@@ -85,5 +85,5 @@ func TestWalkDoesNotWaitForAListingAfterTheExpiration(t *testing.T) {
 			t.Error("the listing was not cancelled when the names had expired")
 		}
 		return volume.Listing{}, context.Canceled
-	})
+	}, nil)
 }

@@ -83,6 +83,9 @@ func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) 
 		if node.sent.recordReply(attributes); isContended || delaysRestoration || node.pages.mayHaveStores() || grant.cache.isChanging(&node.sent) {
 			return
 		}
+		if node.kept.isOutdated(attributes) { // The next path walk must reach AdmitWalk.
+			return
+		}
 		if timeout = grant.extendValidity(grant.cache.getStripe(nodeID), &node.attributes, attributes.Expiry, maxAttributeValidity); timeout > 0 {
 			grant.nodeIDs, node.sent.expiry = append(grant.nodeIDs, nodeID), max(node.sent.expiry, node.attributes.expiry)
 		}

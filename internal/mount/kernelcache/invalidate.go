@@ -37,7 +37,7 @@ func (cache *Cache) InvalidateFragments(fragments []uint64) {
 func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
 	var hasNames, hasUsers, hasAppenders bool
 	cache.updateNode(nodeID, func(node *node) {
-		node.contendedUntil, hasNames = getNow().addDuration(contentionDuration), len(node.names) > 0
+		node.contendedUntil, hasNames = getNow().addDuration(contentionDuration), node.needsExpiration()
 		node.sent.recalledExpiry = node.sent.expiry
 		if fragment.IsDirectory(cache.GetFragmentID(nodeID)) {
 			cache.hasDirectoryRecall.Store(true)

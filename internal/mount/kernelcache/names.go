@@ -16,6 +16,8 @@ const minPruneCount = 64
 type directoryState struct {
 	// names holds the names, existing or not, that were given a timeout.
 	names map[string]nameRecord
+	// kept has those whose timeout outlasts their element of names. It is empty during an expiration.
+	kept keptNames
 	// pruneCount is the size at which the expired elements of names are deleted.
 	pruneCount int
 	// revalidations has, by thread, the latest reply that may still undo the expiration of a name.
@@ -41,7 +43,12 @@ type nameRecord struct {
 
 // AddLookup records that the reply to caller's LOOKUP resolves name to child, which is 0 for a
 // missing name. It follows AddInode, and returns the name's timeout.
-func (grant *Grant) AddLookup(name Name, child uint64, leaseExpiry clock.Instant, caller Caller) (timeout time.Duration) {
+func (grant *Grant) AddLookup(name Name, child uint64, leaseExpiry clock.Instant, caller Caller) time.Duration {
+	return grant.addResolvedName(name, child, DirectoryVersion{}, leaseExpiry, caller)
+}
+
+// addResolvedName keeps the name if version is known.
+func (grant *Grant) addResolvedName(name Name, child uint64, version DirectoryVersion, leaseExpiry clock.Instant, caller Caller) (timeout time.Duration) {
 	if grant.cache.isSealedName(name) {
 		if child == 0 {
 			grant.cache.recordMissingName(name)
@@ -56,6 +63,9 @@ func (grant *Grant) AddLookup(name Name, child uint64, leaseExpiry clock.Instant
 			directory.names[name.Name] = record
 		} else if timeout > 0 && grant.isInodeKnown {
 			grant.cache.addRevalidation(directory, caller, record.grantedAt)
+		}
+		if timeout > 0 && grant.cache.mayKeepNames(name.DirectoryNodeID, directory) && directory.kept.addName(name.Name, version) {
+			timeout = UnlimitedTimeout
 		}
 	})
 	grant.cache.recordDetachedName(detachedRoot, name, child)
@@ -149,7 +159,7 @@ func (cache *Cache) markMutated(names []volume.Name) (nodeIDs []uint64) {
 				if record.isSuperseded || cache.isReplaced(&record) {
 					record.isReplaced = true
 					directory.names[name.Name] = record
-				} else if record.expiry > getNow() {
+				} else if record.expiry > getNow() || directory.kept.hasName(name.Name) {
 					nodeIDs = append(nodeIDs, nodeID)
 				}
 			})
@@ -163,6 +173,7 @@ func (cache *Cache) markMutated(names []volume.Name) (nodeIDs []uint64) {
 func (cache *Cache) RecordMutation(caller Caller, names ...Name) {
 	for _, name := range names {
 		cache.updateNode(name.DirectoryNodeID, func(directory *node) {
+			delete(directory.kept.names, name.Name) // The dentry had no timeout any more, or the directory would be blocked.
 			record, isRecorded := directory.names[name.Name]
 			switch {
 			case record.isUnknown: // A probe takes no lock, and so could precede the move of the dentry.
