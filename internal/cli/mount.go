@@ -127,7 +127,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	attached.WaitsForHeal = bool(o.onUnreachable)
 	mounted := volume.New(volume.Config{
 		Connection: connection, MountPoint: mountPoint, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses, ListReferenced: attached.ListReferenced, GetProcess: fusefs.GetProcess,
-		WriteBackPages: attached.WriteBackPages, MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: chooseBlockCacheBytes(o.blockCacheMiB, getMemoryBytes()),
+		NameCache: attached.GetNameCache(), WriteBackPages: attached.WriteBackPages, MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: chooseBlockCacheBytes(o.blockCacheMiB, getMemoryBytes()),
 	})
 	attached.SetExitCommand(o.getExitReportArguments(mounted.GetMountID()))
 	if mounted.HasRootSquash() {

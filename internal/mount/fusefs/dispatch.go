@@ -117,7 +117,7 @@ var operations = [fusedev.OpcodeCount]struct {
 func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 	fs := &fileSystem{
 		backend: backend, device: mount.device, cache: mount.cache, logger: mount.logger, refusalLogs: rate.Sometimes{Interval: time.Second},
-		serveOtherXattr:          mount.ServeOtherXattr,
+		serveOtherXattr: mount.ServeOtherXattr, lookahead: mount.lookahead,
 		allowsUntraceableCallers: mount.AllowsUntraceableCallers, untraceableLogs: rate.Sometimes{Interval: time.Second},
 		retries:    retryTracker{retries: map[uint32]retry{}},
 		mappings:   writeback.New(pageCache{mount.cache, mount.device}, writeback.DefaultMaxQueuedBytes),
@@ -126,7 +126,6 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 	if mount.WaitsForHeal {
 		fs.waits = new(healWaits)
 	}
-	fs.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: fs.device.UseOwnMount, GetPath: fs.cache.GetKernelPath})
 	fs.device.SetRetainedEntry(fs.internalNames.directoryName, func(rootPath string) (int, error) { return fs.internalNames.openDirectory(rootPath, unix.O_PATH) })
 	fs.prober, fs.hasStrictStat = newNameProber(fs), mount.HasStrictStat
 	fs.cache.SetNameProber(fs.prober)

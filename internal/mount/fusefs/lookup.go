@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"context"
 	"errors"
 	"syscall"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -34,7 +36,7 @@ func (fs *fileSystem) lookUpName(request request) error {
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
 		mayCache = fs.mayCacheNames(request) && !isGuardedName(name.Name)
 		version = fs.getKeptVersion(request, mayCache)
-		if entry, err = fs.backend.LookUpForWalk(request.getReadContext(), name.Directory, name.Name); err != nil || entry.Attributes.ID == 0 {
+		if entry, err = fs.backend.LookUpForWalk(fs.getLookupContext(request), name.Directory, name.Name); err != nil || entry.Attributes.ID == 0 {
 			return entry.Attributes, err
 		}
 		if err := fs.relocateDirectory(request, &entry.Attributes); err != nil {
@@ -80,6 +82,16 @@ func (fs *fileSystem) lookUpName(request request) error {
 	request.finishGrant(&grant)
 	return nil
 }
+
+// getLookupContext is getReadContext, except that the prefetcher ignores the lookups of the mount's own workers.
+func (fs *fileSystem) getLookupContext(request request) context.Context {
+	if fs.lookahead.IsWorker(request.Pid) {
+		return replayContext
+	}
+	return request.getReadContext()
+}
+
+var replayContext = prefetch.WithThread(uninterruptible, prefetch.ReplayThread)
 
 // getKeptVersion returns the version of the directory of request, or zero if no missing name may be kept in it.
 func (fs *fileSystem) getKeptVersion(request request, mayCache bool) kernelcache.DirectoryVersion {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/lookahead"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/mount/watchdog"
 )
@@ -68,10 +69,11 @@ type Mount struct {
 	// CheckSquashedAccess must be set before Serve if the certificate has root squash.
 	CheckSquashedAccess AccessCheck
 
-	device   *fusedev.Device
-	cache    *kernelcache.Cache
-	watchdog *watchdog.Supervisor
-	logger   *slog.Logger
+	device    *fusedev.Device
+	cache     *kernelcache.Cache
+	lookahead *lookahead.Workers
+	watchdog  *watchdog.Supervisor
+	logger    *slog.Logger
 	// served is nil before Serve.
 	served atomic.Pointer[fileSystem]
 }
@@ -85,10 +87,15 @@ func Attach(mountPoint string, options fusedev.Options, logger *slog.Logger) (*M
 		return nil, fmt.Errorf("mount at %q: %w", mountPoint, err)
 	}
 	mount := &Mount{device: device, cache: kernelcache.New(device, logger), logger: logger}
+	mount.createLookahead()
 	if err := mount.startWatchdog(mountPoint); err != nil {
 		return nil, errors.Join(err, device.CancelMount())
 	}
 	return mount, nil
+}
+
+func (mount *Mount) createLookahead() {
+	mount.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: mount.device.UseOwnMount, GetPath: mount.cache.GetKernelPath})
 }
 
 func (mount *Mount) startWatchdog(mountPoint string) (err error) {
@@ -103,6 +110,9 @@ func (mount *Mount) SetExitCommand(arguments []string) { mount.watchdog.SetExitC
 
 // GetInvalidator returns the Invalidator that the backend must call.
 func (mount *Mount) GetInvalidator() volume.Invalidator { return mount.cache }
+
+// GetNameCache returns the value of volume.Config.NameCache.
+func (mount *Mount) GetNameCache() volume.NameCache { return mount.lookahead }
 
 // GetWaitTimeoutCount returns the number of waits for a lock of the kernel that only a timeout has ended.
 func (mount *Mount) GetWaitTimeoutCount() int64 { return mount.cache.GetWaitTimeoutCount() }

@@ -1,6 +1,7 @@
 // Package lookahead looks up missing names before an application does, so that the kernel has their negative
 // entries. Programs probe numbered names, such as tiles or frames, up to a fixed number and one at a time, and most
-// of each probe is the wake-up of an idle processor. See journal/warm-loads.md.
+// of each probe is the wake-up of an idle processor. It has two sources: the recorded names of a working set (replay.go),
+// and a thread's previous series (predictor.go). See journal/warm-loads.md and journal/name-replay.md.
 //
 // Invariants:
 //   - Its lookups are ordinary system calls on the mount, so they cannot change any answer.
@@ -8,10 +9,9 @@
 package lookahead
 
 import (
-	"fmt"
-	"strconv"
-	"strings"
 	"sync/atomic"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/workingset"
 )
 
 const (
@@ -19,29 +19,12 @@ const (
 	minRunLength = 16
 	// maxPredictedCount bounds the wasted lookups, and the time for which they keep the mount busy.
 	maxPredictedCount = 256
-	maxDigitCount     = 9
-	digits            = "0123456789"
 )
 
 // series is the names of one directory that differ only in their last number.
 type series struct {
-	directory      uint64
-	prefix, suffix string
-	digitCount     int
-}
-
-func parseName(directory uint64, name string) (parsed series, number int, isNumbered bool) {
-	end := strings.LastIndexAny(name, digits) + 1
-	start := len(strings.TrimRight(name[:end], digits))
-	if start == end || end-start > maxDigitCount {
-		return series{}, 0, false
-	}
-	number, _ = strconv.Atoi(name[start:end]) // They are few digits.
-	return series{directory, name[:start], name[end:], end - start}, number, true
-}
-
-func (names series) formatName(number int) string {
-	return fmt.Sprintf("%s%0*d%s", names.prefix, names.digitCount, number, names.suffix)
+	directory uint64
+	workingset.Series
 }
 
 // prediction is the names of a series between reached and untaken, exclusively. Workers take them from the top,
@@ -57,7 +40,16 @@ func (predicted *prediction) takeName() (name string, isLeft bool) {
 	if number <= predicted.reached.Load()+1 {
 		return "", false
 	}
-	return predicted.formatName(int(number)), true
+	return predicted.FormatName(int(number)), true
+}
+
+// iterateNames ends the prediction, for all workers, at the first name that exists or that the kernel does not keep.
+func (predicted *prediction) iterateNames(isMissing func(name string) bool) {
+	for name, isLeft := predicted.takeName(); isLeft; name, isLeft = predicted.takeName() {
+		if !isMissing(name) {
+			predicted.cancelNames()
+		}
+	}
 }
 
 func (predicted *prediction) cancelNames() { predicted.untaken.Store(0) }

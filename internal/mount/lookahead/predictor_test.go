@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/workingset"
 )
 
 // probeNames makes thread look up the numbers from first to last, and returns those that it has missed itself. Workers take each prediction at once.
@@ -17,8 +19,8 @@ func probeNames(thread *history, directory uint64, first, last int) (missed []in
 			continue
 		}
 		missed = append(missed, number)
-		names, parsed, _ := parseName(directory, name)
-		if predicted := thread.recordMissingName(names, parsed); predicted != nil {
+		names, parsed := workingset.ParseName(name)
+		if predicted := thread.recordMissingName(series{directory, names}, parsed); predicted != nil {
 			for name, isLeft := predicted.takeName(); isLeft; name, isLeft = predicted.takeName() {
 				cached[name] = true
 			}
@@ -51,17 +53,6 @@ func TestAWrongPredictionIsBoundedAndNotRepeated(t *testing.T) {
 		}
 		if _, predictedCount := probeNames(&thread, 3, 1, 5); predictedCount != 0 {
 			t.Fatalf("%d names were predicted after a short run, expected none", predictedCount)
-		}
-	})
-}
-
-func FuzzParseName(f *testing.F) {
-	for _, name := range []string{"", "a", "7", "tile.1001.tx", "v01_0099", "99999999999999999999", "\xff1\xff"} {
-		f.Add(name)
-	}
-	f.Fuzz(func(t *testing.T, name string) {
-		if names, number, isNumbered := parseName(1, name); isNumbered && names.formatName(number) != name {
-			t.Errorf("%q is formatted as %q", name, names.formatName(number))
 		}
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/workingset"
 )
 
 const (
@@ -28,47 +30,68 @@ type Mount struct {
 	GetPath func(directory uint64) (path string, isKnown bool)
 }
 
-// Workers runs the predictions for one mount. It is safe for concurrent use, and needs no closing.
+// Workers runs the predictions and the replays of one mount. It is safe for concurrent use, and needs no closing.
 type Workers struct {
 	mount       Mount
 	predictions chan *prediction
+	replays     chan *replayedDirectory
 	// runningCount is at most the capacity of predictions.
 	runningCount atomic.Int32
-	// predictionByThread has the current *prediction of each worker, by its thread ID.
-	predictionByThread sync.Map
-	histories          [historyCount]struct {
+	// threads has the *workerThread of each worker, by its thread ID.
+	threads   sync.Map
+	histories [historyCount]struct {
 		sync.Mutex
 		history
 	}
+	recorder nameRecorder
 }
 
-// NewWorkers returns Workers that start at the first prediction.
+// workerThread is the state of a worker that the handlers of its requests use.
+type workerThread struct {
+	// isUncached states that the kernel has not kept a result of the current task, so the others would be wasted too.
+	isUncached atomic.Bool
+}
+
+// NewWorkers returns Workers that start at the first task.
 func NewWorkers(mount Mount) *Workers {
-	workerCount := 0
-	if coreCount := runtime.GOMAXPROCS(0); coreCount >= minCoreCount {
-		workerCount = min(coreCount/2, maxWorkerCount)
+	coreCount := runtime.GOMAXPROCS(0)
+	if coreCount < minCoreCount {
+		return &Workers{mount: mount}
 	}
-	return &Workers{mount: mount, predictions: make(chan *prediction, workerCount)}
+	return &Workers{
+		mount: mount, predictions: make(chan *prediction, min(coreCount/2, maxWorkerCount)), replays: make(chan *replayedDirectory, maxQueuedCount),
+	}
+}
+
+// IsWorker reports whether thread is one of the workers.
+func (workers *Workers) IsWorker(thread uint32) bool { return workers.findThread(thread) != nil }
+
+func (workers *Workers) findThread(thread uint32) *workerThread {
+	if workers.runningCount.Load() == 0 {
+		return nil
+	}
+	value, _ := workers.threads.Load(thread)
+	own, _ := value.(*workerThread)
+	return own
 }
 
 // RecordMissingName takes each lookup of thread that has failed. isCached states that the kernel keeps the result.
 func (workers *Workers) RecordMissingName(thread uint32, directory uint64, name string, isCached bool) {
-	names, number, isNumbered := parseName(directory, name)
-	if !isNumbered {
-		return
-	}
-	if own, isWorker := workers.predictionByThread.Load(thread); isWorker {
-		if !isCached {
-			own.(*prediction).cancelNames()
+	own := workers.findThread(thread)
+	if !isCached {
+		if own != nil {
+			own.isUncached.Store(true)
 		}
 		return
 	}
-	if !isCached {
+	names, number := workingset.ParseName(name)
+	workers.recorder.recordName(directory, names, number)
+	if own != nil || names.DigitCount == 0 {
 		return
 	}
 	shared := &workers.histories[thread%historyCount]
 	shared.Lock()
-	predicted := shared.recordMissingName(names, number)
+	predicted := shared.recordMissingName(series{directory, names}, number)
 	shared.Unlock()
 	if predicted != nil {
 		workers.startPrediction(predicted)
@@ -81,37 +104,46 @@ func (workers *Workers) startPrediction(predicted *prediction) {
 		case workers.predictions <- predicted:
 		default:
 		}
-		if int(workers.runningCount.Add(1)) > cap(workers.predictions) {
-			workers.runningCount.Add(-1)
+		workers.startWorker()
+	}
+}
+
+// startWorker has no effect if all workers are running. Each of those looks for a replay after it has stopped counting as running.
+func (workers *Workers) startWorker() {
+	for count := workers.runningCount.Load(); int(count) < cap(workers.predictions); count = workers.runningCount.Load() {
+		if !workers.runningCount.CompareAndSwap(count, count+1) {
 			continue
 		}
 		go func() {
-			defer workers.runningCount.Add(-1)
-			_ = workers.mount.UseOwnMount(workers.runWorker) // The application looks the names up by itself.
+			err := workers.mount.UseOwnMount(workers.runWorker) // After a failure, the application looks the names up by itself.
+			if workers.runningCount.Add(-1); err == nil && len(workers.replays) > 0 {
+				workers.startWorker()
+			}
 		}()
+		return
 	}
 }
 
 func (workers *Workers) runWorker(mountPoint string) error {
-	thread := uint32(unix.Gettid())
-	defer workers.predictionByThread.Delete(thread)
+	thread, own := uint32(unix.Gettid()), new(workerThread)
+	workers.threads.Store(thread, own)
+	defer workers.threads.Delete(thread)
 	for end := time.After(workerLifetime); ; {
 		select {
 		case predicted := <-workers.predictions:
-			workers.predictionByThread.Store(thread, predicted)
-			workers.lookUpNames(mountPoint, predicted)
+			if path, isKnown := workers.mount.GetPath(predicted.directory); isKnown {
+				own.lookUpNames(mountPoint, path, predicted.iterateNames)
+			}
+		case replayed := <-workers.replays:
+			own.lookUpNames(mountPoint, replayed.path, replayed.iterateNames)
 		case <-end:
 			return nil
 		}
 	}
 }
 
-func (workers *Workers) lookUpNames(mountPoint string, predicted *prediction) {
-	path, isKnown := workers.mount.GetPath(predicted.directory)
-	name, isLeft := predicted.takeName()
-	if !isKnown || !isLeft {
-		return
-	}
+// lookUpNames calls iterateNames with a function that looks one name up in the directory at path. That reports whether it is missing.
+func (own *workerThread) lookUpNames(mountPoint, path string, iterateNames func(isMissing func(name string) bool)) {
 	// An outdated path must not lead out of the mount.
 	root, err := unix.Open(mountPoint, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -119,16 +151,16 @@ func (workers *Workers) lookUpNames(mountPoint string, predicted *prediction) {
 	}
 	defer unix.Close(root) //nolint:errcheck // An O_PATH descriptor has nothing to flush.
 	directory, err := unix.Openat2(root, path, &unix.OpenHow{
-		Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV,
+		Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV,
 	})
 	if err != nil {
 		return
 	}
 	defer unix.Close(directory) //nolint:errcheck // The same.
-	for ; isLeft; name, isLeft = predicted.takeName() {
+	own.isUncached.Store(false)
+	iterateNames(func(name string) bool {
 		var status unix.Statx_t
-		if err := unix.Statx(directory, name, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW, 0, &status); !errors.Is(err, unix.ENOENT) {
-			predicted.cancelNames()
-		}
-	}
+		err := unix.Statx(directory, name, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW, 0, &status)
+		return errors.Is(err, unix.ENOENT) && !own.isUncached.Load()
+	})
 }

@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/workingset"
 )
 
 func TestLookupsStopAtAnExistingNameAndAtASymbolicLink(t *testing.T) {
@@ -15,12 +17,12 @@ func TestLookupsStopAtAnExistingNameAndAtASymbolicLink(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	// A cancelled prediction has -1 after its next name, and an untouched one has given up only its first name.
-	for path, expectedUntaken := range map[string]int64{"empty": 11, ".": -1, "link": 89} {
-		predicted := &prediction{series: series{prefix: "frame.", digitCount: 2}}
+	// A cancelled prediction has -1 after its next name, and an untouched one has all its names.
+	for path, expectedUntaken := range map[string]int64{"empty": 11, ".": -1, "link": 90, "..": 90} {
+		predicted := &prediction{series: series{Series: workingset.Series{Prefix: "frame.", DigitCount: 2}}}
 		predicted.untaken.Store(90)
 		predicted.reached.Store(10)
-		NewWorkers(Mount{GetPath: func(uint64) (string, bool) { return path, true }}).lookUpNames(root, predicted)
+		new(workerThread).lookUpNames(root, path, predicted.iterateNames)
 		if actual := predicted.untaken.Load(); actual != expectedUntaken {
 			t.Errorf("in %q the lookups ended at %d, expected %d", path, actual, expectedUntaken)
 		}

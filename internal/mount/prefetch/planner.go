@@ -96,6 +96,8 @@ type planner struct {
 	evidence
 	recorder
 	replays []*replay
+	// nameReplayer may be nil.
+	nameReplayer NameReplayer
 	// speculationPause is the length of the last pause, which ends at pausedUntil.
 	speculationPause time.Duration
 	pausedUntil      clock.Instant
@@ -113,7 +115,7 @@ type planner struct {
 func newPlanner(view View, config Config) *planner {
 	plan := &planner{
 		site: config.Site, maxNodeCount: uint64(config.MetadataCacheBytes / fileCost), maxMountBytes: int64(config.BlockCacheBytes / 2),
-		evidence: evidence{tree: newTree(view)}, recorder: newRecorder(),
+		evidence: evidence{tree: newTree(view)}, recorder: newRecorder(), nameReplayer: config.NameReplayer,
 	}
 	plan.accounts[plan.site] = newLANAccount()
 	return plan

@@ -30,6 +30,8 @@ const (
 type Config struct {
 	Site                                uint32
 	MetadataCacheBytes, BlockCacheBytes int
+	// NameReplayer is nil without a kernel.
+	NameReplayer NameReplayer
 }
 
 // Prefetcher runs the planner for one mount. It is safe for concurrent use, and has no goroutine while the mount is idle.
@@ -61,6 +63,9 @@ func New(source Source, config Config) *Prefetcher {
 
 // Observe reports an access that has just ended.
 func (prefetcher *Prefetcher) Observe(access Access) {
+	if access.Thread == ReplayThread {
+		return
+	}
 	access.time = clock.Now()
 	if prefetcher.isRepetition(&access) && access.MissedAt == 0 && access.ReadAhead.End == 0 {
 		return

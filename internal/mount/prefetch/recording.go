@@ -280,6 +280,7 @@ func (plan *planner) storeRecording(recorded *recording) {
 	if recorded.storedAt = plan.now; recorded.useCount < minRecordedCount || newCount*newAccessDivisor <= recorded.storedCount {
 		return
 	}
+	plan.recordMissingNames(recorded)
 	accesses := slices.Clone(recorded.set.Accesses)
 	recorded.storedCount = len(accesses)
 	heads := slices.DeleteFunc(slices.Clone(recorded.heads), func(candidate head) bool {

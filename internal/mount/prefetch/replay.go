@@ -71,6 +71,7 @@ type replay struct {
 	// forgivenCount counts up to forgivenStallCount. inexact has the indices of up to maxInexactCount accesses.
 	forgivenCount int
 	inexact       []int
+	names         nameReplay
 }
 
 type replayedMember struct {
@@ -229,6 +230,7 @@ func (plan *planner) planReplays() {
 	for _, running := range slices.Backward(plan.replays) {
 		if plan.now.Sub(running.lastUse) < replayPause && !plan.isPaused() {
 			plan.admitAccesses(running)
+			plan.replayMissingNames(running)
 			running.waiting = slices.DeleteFunc(running.waiting, func(index int) bool { return plan.requestPages(running, index) })
 		}
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	// Connection may be shared by many volumes. The caller closes it after them.
 	Connection  *session.Connection
 	Invalidator Invalidator
+	// NameCache, unless it is nil, gets the missing names of each working set that is replayed.
+	NameCache NameCache
 	// MountPoint names the mount in "roamfs status --traffic". Without it, the process does.
 	MountPoint string
 	// WaitForCloses returns once Release has returned for each handle of file that the application has closed.
@@ -135,6 +137,7 @@ func New(config Config) *Volume {
 	volume.session = config.Connection.NewSession(sessionHandler{config.Invalidator, volume}, config.MetadataCacheBytes)
 	volume.prefetcher = prefetch.New(prefetchSource{volume}, prefetch.Config{
 		Site: volume.GetSite(), MetadataCacheBytes: config.MetadataCacheBytes, BlockCacheBytes: config.BlockCacheBytes,
+		NameReplayer: volume.newNameReplayer(),
 	})
 	volume.session.Start()
 	return volume

@@ -40,6 +40,8 @@ type Member struct {
 	InlineLength uint32
 	// Slices is empty, or those of the latest recording. They must not be modified.
 	Slices []*pb.Slice
+	// MissingNames are those that were looked up in a directory, and did not exist. They are immutable.
+	MissingNames []NameBlock
 }
 
 // HasSlices reports whether the member was recorded with fileSlices.
@@ -106,6 +108,9 @@ func (set *Set) addMember(template Member, weight uint32) *Member {
 		set.addAccess(Access{Member: member, weight: weight})
 	}
 	member.InlineLength = max(member.InlineLength, template.InlineLength)
+	if len(member.MissingNames) == 0 {
+		member.MissingNames = template.MissingNames
+	}
 	return member
 }
 
@@ -145,11 +150,14 @@ func (set *Set) findSameAccess(access Access) Access {
 }
 
 // CountMissing returns the number of the accesses of another set that set does not cover, or for which it has outdated slices.
+// Each block of missing names counts as one.
 func (set *Set) CountMissing(accesses []Access) (count int) {
 	for _, access := range accesses {
 		known := set.findSameAccess(access)
 		if known.Member == nil || !known.Pages.Contains(access.Pages) || len(known.Member.Slices) > 0 && len(access.Member.Slices) > 0 && !known.Member.HasSlices(access.Member.Slices) {
 			count++
+		} else if access.IsMember() {
+			count += max(len(access.Member.MissingNames)-len(known.Member.MissingNames), 0)
 		}
 	}
 	return count
@@ -181,6 +189,7 @@ func (set *Set) Encode() []byte {
 				indices[member] = uint32(len(message.Members))
 				message.Members = append(message.Members, &pb.WorkingSetMember{
 					Id: member.ID, Parent: member.Parent, Name: []byte(member.Name), InlineLength: member.InlineLength,
+					MissingNames: encodeNameBlocks(member.MissingNames),
 				})
 			}
 			encoded := &pb.WorkingSetAccess{MemberIndex: indices[access.Member], UnitIndex: access.UnitIndex, Weight: access.weight}
@@ -219,7 +228,7 @@ func Decode(encoded []byte) (*Set, error) {
 			return nil, fmt.Errorf("the working set has an access to unit %d of member %d, but %d members", access.UnitIndex, access.MemberIndex, len(message.Members))
 		}
 		stored := message.Members[access.MemberIndex]
-		member := &Member{stored.Id, stored.Parent, string(stored.Name), min(stored.InlineLength, fragment.MaxInlineLength), stored.Slices}
+		member := &Member{stored.Id, stored.Parent, string(stored.Name), min(stored.InlineLength, fragment.MaxInlineLength), stored.Slices, decodeNameBlocks(stored.MissingNames)}
 		if len(member.Slices) > MaxSliceCount || slices.ContainsFunc(member.Slices, func(slice *pb.Slice) bool { return slice.Extent == nil }) {
 			return nil, fmt.Errorf("member %d of the working set has a slice without an extent, or more than %d slices", access.MemberIndex, MaxSliceCount)
 		}

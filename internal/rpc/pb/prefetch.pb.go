@@ -401,7 +401,9 @@ type WorkingSetMember struct {
 	// inline_length is that of a file whose content was used.
 	InlineLength uint32 `protobuf:"varint,4,opt,name=inline_length,json=inlineLength,proto3" json:"inline_length,omitempty"`
 	// slices are those that the file had. Only the first files of a set have them.
-	Slices        []*Slice `protobuf:"bytes,5,rep,name=slices,proto3" json:"slices,omitempty"`
+	Slices []*Slice `protobuf:"bytes,5,rep,name=slices,proto3" json:"slices,omitempty"`
+	// missing_names are those that were looked up in a directory, and did not exist.
+	MissingNames  []*NameBlock `protobuf:"bytes,6,rep,name=missing_names,json=missingNames,proto3" json:"missing_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,92 @@ func (x *WorkingSetMember) GetSlices() []*Slice {
 	return nil
 }
 
+func (x *WorkingSetMember) GetMissingNames() []*NameBlock {
+	if x != nil {
+		return x.MissingNames
+	}
+	return nil
+}
+
+// NameBlock is up to 64 names that consist of prefix, a number of digit_count digits, and suffix.
+// With a digit_count of 0, it is the one name prefix.
+type NameBlock struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Prefix     []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Suffix     []byte                 `protobuf:"bytes,2,opt,name=suffix,proto3" json:"suffix,omitempty"`
+	DigitCount uint32                 `protobuf:"varint,3,opt,name=digit_count,json=digitCount,proto3" json:"digit_count,omitempty"`
+	// Bit N of numbers stands for the number index * 64 + N.
+	Index         uint32 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Numbers       uint64 `protobuf:"fixed64,5,opt,name=numbers,proto3" json:"numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameBlock) Reset() {
+	*x = NameBlock{}
+	mi := &file_prefetch_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameBlock) ProtoMessage() {}
+
+func (x *NameBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_prefetch_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameBlock.ProtoReflect.Descriptor instead.
+func (*NameBlock) Descriptor() ([]byte, []int) {
+	return file_prefetch_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NameBlock) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *NameBlock) GetSuffix() []byte {
+	if x != nil {
+		return x.Suffix
+	}
+	return nil
+}
+
+func (x *NameBlock) GetDigitCount() uint32 {
+	if x != nil {
+		return x.DigitCount
+	}
+	return 0
+}
+
+func (x *NameBlock) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *NameBlock) GetNumbers() uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return 0
+}
+
 // WorkingSetAccess is the use of a member or, with pages or blocks, of a part of one MiB of it.
 type WorkingSetAccess struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -488,7 +576,7 @@ type WorkingSetAccess struct {
 
 func (x *WorkingSetAccess) Reset() {
 	*x = WorkingSetAccess{}
-	mi := &file_prefetch_proto_msgTypes[6]
+	mi := &file_prefetch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +588,7 @@ func (x *WorkingSetAccess) String() string {
 func (*WorkingSetAccess) ProtoMessage() {}
 
 func (x *WorkingSetAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_prefetch_proto_msgTypes[6]
+	mi := &file_prefetch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +601,7 @@ func (x *WorkingSetAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkingSetAccess.ProtoReflect.Descriptor instead.
 func (*WorkingSetAccess) Descriptor() ([]byte, []int) {
-	return file_prefetch_proto_rawDescGZIP(), []int{6}
+	return file_prefetch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkingSetAccess) GetMemberIndex() uint32 {
@@ -586,13 +674,21 @@ const file_prefetch_proto_rawDesc = "" +
 	"\n" +
 	"WorkingSet\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.roamfs.WorkingSetMemberR\amembers\x124\n" +
-	"\baccesses\x18\x02 \x03(\v2\x18.roamfs.WorkingSetAccessR\baccesses\"\x9a\x01\n" +
+	"\baccesses\x18\x02 \x03(\v2\x18.roamfs.WorkingSetAccessR\baccesses\"\xd2\x01\n" +
 	"\x10WorkingSetMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12#\n" +
 	"\rinline_length\x18\x04 \x01(\rR\finlineLength\x12%\n" +
-	"\x06slices\x18\x05 \x03(\v2\r.roamfs.SliceR\x06slices\"\x9a\x01\n" +
+	"\x06slices\x18\x05 \x03(\v2\r.roamfs.SliceR\x06slices\x126\n" +
+	"\rmissing_names\x18\x06 \x03(\v2\x11.roamfs.NameBlockR\fmissingNames\"\x8c\x01\n" +
+	"\tNameBlock\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
+	"\x06suffix\x18\x02 \x01(\fR\x06suffix\x12\x1f\n" +
+	"\vdigit_count\x18\x03 \x01(\rR\n" +
+	"digitCount\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\rR\x05index\x12\x18\n" +
+	"\anumbers\x18\x05 \x01(\x06R\anumbers\"\x9a\x01\n" +
 	"\x10WorkingSetAccess\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x1d\n" +
 	"\n" +
@@ -613,7 +709,7 @@ func file_prefetch_proto_rawDescGZIP() []byte {
 	return file_prefetch_proto_rawDescData
 }
 
-var file_prefetch_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_prefetch_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_prefetch_proto_goTypes = []any{
 	(*Load)(nil),             // 0: roamfs.Load
 	(*Push)(nil),             // 1: roamfs.Push
@@ -621,18 +717,20 @@ var file_prefetch_proto_goTypes = []any{
 	(*StoredWorkingSet)(nil), // 3: roamfs.StoredWorkingSet
 	(*WorkingSet)(nil),       // 4: roamfs.WorkingSet
 	(*WorkingSetMember)(nil), // 5: roamfs.WorkingSetMember
-	(*WorkingSetAccess)(nil), // 6: roamfs.WorkingSetAccess
-	(*Slice)(nil),            // 7: roamfs.Slice
+	(*NameBlock)(nil),        // 6: roamfs.NameBlock
+	(*WorkingSetAccess)(nil), // 7: roamfs.WorkingSetAccess
+	(*Slice)(nil),            // 8: roamfs.Slice
 }
 var file_prefetch_proto_depIdxs = []int32{
 	5, // 0: roamfs.WorkingSet.members:type_name -> roamfs.WorkingSetMember
-	6, // 1: roamfs.WorkingSet.accesses:type_name -> roamfs.WorkingSetAccess
-	7, // 2: roamfs.WorkingSetMember.slices:type_name -> roamfs.Slice
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 1: roamfs.WorkingSet.accesses:type_name -> roamfs.WorkingSetAccess
+	8, // 2: roamfs.WorkingSetMember.slices:type_name -> roamfs.Slice
+	6, // 3: roamfs.WorkingSetMember.missing_names:type_name -> roamfs.NameBlock
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_prefetch_proto_init() }
@@ -647,7 +745,7 @@ func file_prefetch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_prefetch_proto_rawDesc), len(file_prefetch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

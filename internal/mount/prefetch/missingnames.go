@@ -1,0 +1,57 @@
+package prefetch
+
+import (
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/workingset"
+)
+
+// ReplayThread is the Access.Thread of the lookups that a NameReplayer makes. They are no use of an application, and are ignored.
+const ReplayThread = ^uint32(0)
+
+// NameReplayer knows which names the applications of a mount have found missing, and can bring such names into the kernel's cache.
+// Its methods do not block.
+type NameReplayer interface {
+	// ListMissingNames returns a copy of the names of directory.
+	ListMissingNames(directory uint64) []workingset.NameBlock
+	// ReplayMissingNames reports false if the mount still lacks a fragment that the lookups need.
+	ReplayMissingNames(directory uint64, names []workingset.NameBlock) (isAccepted bool)
+}
+
+// nameReplay is the part of a replay that passes missing names to the NameReplayer.
+type nameReplay struct {
+	// cursor is the number of accesses that have been examined.
+	cursor int
+	// waiting has the directories among those whose names have not been accepted.
+	waiting []*replayedMember
+}
+
+// recordMissingNames gives each directory of recorded its missing names. The kernel answers most of an application's own
+// lookups, so those of the whole mount stand in for them.
+func (plan *planner) recordMissingNames(recorded *recording) {
+	if plan.nameReplayer == nil {
+		return
+	}
+	for id, member := range recorded.members {
+		if fragment.IsDirectory(id) {
+			member.MissingNames = plan.nameReplayer.ListMissingNames(id)
+		}
+	}
+}
+
+// replayMissingNames follows admitAccesses, so the same lead bounds it.
+func (plan *planner) replayMissingNames(running *replay) {
+	if plan.nameReplayer == nil {
+		return
+	}
+	names := &running.names
+	for ; names.cursor < running.cursor; names.cursor++ {
+		if member := running.set.Accesses[names.cursor].Member; len(member.MissingNames) > 0 {
+			names.waiting = append(names.waiting, running.states[member])
+		}
+	}
+	names.waiting = slices.DeleteFunc(names.waiting, func(directory *replayedMember) bool {
+		return directory.isLoaded && (directory.inode == nil || plan.nameReplayer.ReplayMissingNames(directory.ID, directory.MissingNames))
+	})
+}
