@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -42,7 +43,7 @@ The subcommands run the workload on an existing cluster, and check the merged re
 	flags := command.Flags()
 	flags.IntVar(&options.SiteCount, "sites", bench.PromisesSiteCount, "number of sites")
 	flags.DurationVar(&options.RTT, "rtt", 0, "round-trip time of every link; a short one gives more operations and races (default: as in \"sim up\")")
-	flags.StringSliceVar(&options.Faults, "faults", nemesis.ListFaultNames(), "faults to inject, in random order; clock-jump recurs throughout; there are also "+strings.Join(append(nemesis.ListMaintenanceFaultNames(), nemesis.ListRackFaultNames()...), ", "))
+	flags.StringSliceVar(&options.Faults, "faults", nemesis.ListFaultNames(), "faults to inject, in random order; clock-jump recurs throughout; there are also "+strings.Join(slices.Concat(nemesis.ListMaintenanceFaultNames(), nemesis.ListRackFaultNames(), nemesis.ListDiskFaultNames()), ", "))
 	flags.StringSliceVar(&options.Profiles, "profiles", workload.ListProfileNames(), "kinds of client to run; general is always among them")
 	flags.BoolVar(&options.HasOverlaps, "overlap", false, "also fail one node of each site during each fault of a link or a mount")
 	flags.DurationVar(&options.Duration, "duration", 0, "length of the load (default: until each fault was injected once)")

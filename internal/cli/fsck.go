@@ -86,7 +86,7 @@ func writeFsckReport(table io.Writer, report *fsck.Report) {
 	for _, description := range report.Unreachable {
 		fmt.Fprintln(table, "not audited:", description)
 	}
-	for _, detail := range slices.Concat(report.Details, report.RackViolations) {
+	for _, detail := range slices.Concat(report.Details, report.RackViolations, report.DiskProblems) {
 		fmt.Fprintln(table, detail)
 	}
 }

@@ -21,27 +21,30 @@ const (
 type nodeOptions struct {
 	daemonOptions
 	capacityMiB, cacheMiB, metadataCacheMiB uint32
+	dataDirectories                         []string
 	config                                  node.Config
 }
 
 func newNodeCommand() *cobra.Command {
 	var options nodeOptions
 	command := &cobra.Command{
-		Use:   "node --cluster FILE --name NODE --data DIR --cert FILE",
+		Use:   "node --cluster FILE --name NODE --data DIR... --cert FILE",
 		Short: "Run a storage node, or change the nodes of a running cluster",
 		Long: `Run one storage node in the foreground and log to standard error. A site's first start needs
 all of its nodes, and "roamfs site accept-disks". On SIGTERM the node hands its leaderships to other nodes and exits.
 On SIGHUP it rereads its certificate, and revoked_serials from the cluster file.`,
-		Example: "  roamfs node --cluster cluster.toml --name tokyo-1 --data /var/lib/roamfs --cert certs/tokyo-1.pem",
-		Args:    cobra.NoArgs,
-		RunE:    options.runNode,
+		Example: `  roamfs node --cluster cluster.toml --name tokyo-1 --data /var/lib/roamfs --cert certs/tokyo-1.pem
+  roamfs node --cluster cluster.toml --name tokyo-1 --metadata-dir /ssd/roamfs --data /disk1/roamfs --data /disk2/roamfs --cert certs/tokyo-1.pem`,
+		Args: cobra.NoArgs,
+		RunE: options.runNode,
 	}
 	options.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&options.config.Name, "name", "", "the node's name in the cluster file")
-	flags.StringVar(&options.config.DataDirectory, "data", "", "data `directory`; created if absent")
-	flags.StringVar(&options.config.WitnessPath, "witness", "", "`file` on another disk than --data, by which the node detects an empty or old disk (default: the --cert file with the suffix .witness)")
-	flags.Uint32Var(&options.capacityMiB, "capacity-mib", 0, "limit of file data and cache (default: the size of the file system)")
+	flags.StringArrayVar(&options.dataDirectories, "data", nil, "data `directory`, created if absent; repeat the flag for each disk")
+	flags.StringVar(&options.config.MetadataDirectory, "metadata-dir", "", "`directory` on an SSD for the Raft log, the state, the index and the site cache (default: the first --data)")
+	flags.StringVar(&options.config.WitnessPath, "witness", "", "`file` on another disk than --data and --metadata-dir, by which the node detects an empty or old disk (default: the --cert file with the suffix .witness)")
+	flags.Uint32Var(&options.capacityMiB, "capacity-mib", 0, "limit of file data and cache (default: the size of the file systems)")
 	flags.Uint32Var(&options.cacheMiB, "cache-mib", 0, "limit of the cache of other sites' data (default: a tenth of the capacity)")
 	flags.Uint32Var(&options.metadataCacheMiB, "metadata-cache-mib", node.DefaultMetadataCacheBytes>>20, "memory for other sites' directories, attributes and small files")
 	markFlagsRequired(command, "name", "data", "cert")
@@ -53,6 +56,7 @@ func (o *nodeOptions) runNode(command *cobra.Command, _ []string) (err error) {
 	if o.config.Cluster, o.config.Credentials, err = loadCredentials(o.clusterPath, o.certificatePath); err != nil {
 		return err
 	}
+	o.config.DataDirectory, o.config.MoreDataDirectories = o.dataDirectories[0], o.dataDirectories[1:]
 	o.config.WitnessPath = cmp.Or(o.config.WitnessPath, o.certificatePath+".witness")
 	o.config.CapacityBytes, o.config.CacheBytes = int64(o.capacityMiB)<<20, int64(o.cacheMiB)<<20
 	o.config.MetadataCacheBytes = int(o.metadataCacheMiB) << 20

@@ -67,6 +67,7 @@ func writeStatus(table io.Writer, status *admin.Status) {
 				humanize.IBytes(node.ExtentBytes), humanize.IBytes(node.CacheBytes), humanize.IBytes(node.AvailableBytes), formatNodeVersion(node.NodeVersion), formatNodeState(node))
 		}
 	}
+	writeDisks(table, status)
 	writePlacement(table, status)
 	if len(status.Links) > 0 {
 		fmt.Fprintln(table, "\nFROM\tTO\tGATEWAY\tSENT\tFOR MOVES\tSTATE")
@@ -74,6 +75,22 @@ func writeStatus(table io.Writer, status *admin.Status) {
 	for _, link := range status.Links {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", link.From, link.To, link.Gateway,
 			humanize.IBytes(link.SentBytes), humanize.IBytes(link.MigrationBytes), formatLinkState(link))
+	}
+}
+
+// writeDisks omits the nodes that have one sound disk, because their own rows say all.
+func writeDisks(table io.Writer, status *admin.Status) {
+	heading := "\nNODE\tDISK\tCAPACITY\tDATA\tAVAILABLE\tSTATE\n"
+	for _, site := range status.Sites {
+		for _, node := range site.Nodes {
+			for _, disk := range node.Disks {
+				if len(node.Disks) > 1 || !disk.IsSound() {
+					fmt.Fprintf(table, "%s%s\t%s\t%s\t%s\t%s\t%s\n", heading, node.Name, disk.Path,
+						humanize.IBytes(disk.CapacityBytes), humanize.IBytes(disk.ExtentBytes), humanize.IBytes(disk.AvailableBytes), disk.DescribeState())
+					heading = ""
+				}
+			}
+		}
 	}
 }
 
@@ -129,6 +146,9 @@ func formatShardHealth(site admin.SiteStatus) string {
 	for _, node := range site.Nodes {
 		if node.Degradation != nil {
 			health += ", " + node.Name + " is degraded"
+		}
+		if slices.ContainsFunc(node.Disks, func(disk admin.DiskStatus) bool { return disk.State != admin.DiskOnline }) {
+			health += ", " + node.Name + " has an offline disk"
 		}
 		if node.HasUncopiedData {
 			health += ", " + node.Name + " may have the only copy of some file data"

@@ -99,6 +99,11 @@ func (l Launcher) RunPromises(ctx context.Context, options PromisesOptions) (*Pr
 			topology.Sites[index].NodeCount, topology.Sites[index].RackCount = new(uint32(nemesis.RackNodeCount)), nemesis.RackCount
 		}
 	}
+	if slices.ContainsFunc(nemesis.ListDiskFaultNames(), func(name string) bool { return slices.Contains(options.Faults, name) }) {
+		for index := range topology.Sites {
+			topology.Sites[index].DiskCount = nemesis.DiskCount
+		}
+	}
 	if options.RTT != 0 {
 		topology.SetRTT(options.RTT)
 	}

@@ -18,6 +18,7 @@ import (
 //
 //	topology.toml   the topology of the last start
 //	data/NODE/      a node's data directory
+//	disks/NODE/N/   its disks for file data, if the topology has any
 //	mnt/MOUNT/      a mount point
 //	logs/           one log per process, appended to across restarts
 //	private/        the certificate authority, certificates, cluster files, clock offsets, lock and control socket

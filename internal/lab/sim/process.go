@@ -47,6 +47,8 @@ type process struct {
 	// rack and capacityMiB are those of a node in the topology, or zero.
 	rack        string
 	capacityMiB uint32
+	// diskPaths is empty unless the topology gives a node disks. getPath is then its metadata directory.
+	diskPaths []string
 	// metricsAddress is "" without Topology.HasMetrics.
 	metricsAddress string
 	// isolation is closed while the process is cut off from all others.
@@ -109,6 +111,12 @@ func (p *process) getArguments(topology *Topology) []string {
 	}
 	if p.capacityMiB != 0 {
 		arguments = append(arguments, "--capacity-mib", fmt.Sprint(p.capacityMiB))
+	}
+	for _, path := range p.diskPaths {
+		arguments = append(arguments, "--data", path)
+	}
+	if len(p.diskPaths) > 0 {
+		return append(arguments, "--name", p.id, "--metadata-dir", p.getPath())
 	}
 	if p.kind == KindNode {
 		return append(arguments, "--name", p.id, "--data", p.getPath())

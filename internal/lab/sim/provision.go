@@ -38,6 +38,9 @@ func (s *supervisor) defineProcesses() {
 			node := addProcess(KindNode, index+1, pki.RoleNode)
 			nodeNumber++
 			node.identity.Node, node.rack = nodeNumber, site.getRack(index)
+			for disk := range site.DiskCount {
+				node.diskPaths = append(node.diskPaths, s.directory.joinPath("disks", node.id, fmt.Sprint(disk+1)))
+			}
 			if len(site.CapacitiesMiB) > 0 {
 				node.capacityMiB = site.CapacitiesMiB[index]
 			}

@@ -51,8 +51,11 @@ func (s *supervisor) destroySite(name string) (err error) {
 	return err
 }
 
-func (p *process) wipeDisk() error {
-	return errors.Join(os.RemoveAll(p.getPath()), os.Mkdir(p.getPath(), 0o755))
+func (p *process) wipeDisk() (err error) {
+	for _, path := range append([]string{p.getPath()}, p.diskPaths...) {
+		err = errors.Join(err, os.RemoveAll(path), os.MkdirAll(path, 0o755))
+	}
+	return err
 }
 
 func (s *supervisor) getSiteProcesses(site string, kinds ...ProcessKind) []*process {

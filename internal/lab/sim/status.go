@@ -41,6 +41,8 @@ type ProcessStatus struct {
 	Path          string `json:"path,omitempty"`
 	State         string `json:"state"`
 	IsIsolated    bool   `json:"isolated"`
+	// DiskDirectories have the file data of a node with SiteTopology.DiskCount. DataDirectory then has its metadata.
+	DiskDirectories []string `json:"disk_dirs,omitempty"`
 	// LogPath, ClusterPath and CertificatePath are the files of the process.
 	LogPath         string `json:"log"`
 	ClusterPath     string `json:"cluster_file"`
@@ -111,7 +113,7 @@ func (p *process) getStatus() ProcessStatus {
 		LogPath: p.getLogPath(), ClusterPath: p.getClusterPath(), CertificatePath: p.getCertificatePath(), MetricsAddress: p.metricsAddress,
 	}
 	if p.kind == KindNode {
-		status.DataDirectory = p.getPath()
+		status.DataDirectory, status.DiskDirectories = p.getPath(), p.diskPaths
 	} else {
 		status.Path = p.getPath()
 	}

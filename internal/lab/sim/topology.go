@@ -32,6 +32,7 @@ const (
 const (
 	// maxProcessesPerSite limits nodes and mounts each. A node's index is one byte of its address.
 	maxProcessesPerSite = 250
+	maxDiskCount        = 100
 	maxRTT              = time.Minute
 	minMbit             = 0.01
 	maxMbit             = 1e6
@@ -80,6 +81,8 @@ type SiteTopology struct {
 	MountCount *uint32 `toml:"mounts"`
 	// RackCount divides the nodes among racks in order. 0 means that they have none.
 	RackCount uint32 `toml:"racks,omitempty"`
+	// DiskCount gives each node that many data directories, and a separate metadata directory. 0 means one directory for everything.
+	DiskCount uint32 `toml:"disks,omitempty"`
 	// CapacitiesMiB is empty, or has the capacity of each node.
 	CapacitiesMiB []uint32 `toml:"capacities_mib,omitempty"`
 }
@@ -209,6 +212,9 @@ func (t *Topology) checkSite(index int) error {
 	}
 	if site.RackCount > site.getNodeCount() {
 		return tomlfile.NewFieldError(prefix+"racks", "must be at most the number of nodes, %d, not %d", site.getNodeCount(), site.RackCount)
+	}
+	if site.DiskCount > maxDiskCount {
+		return tomlfile.NewFieldError(prefix+"disks", "must be at most %d, not %d", maxDiskCount, site.DiskCount)
 	}
 	if len(site.CapacitiesMiB) > 0 && (len(site.CapacitiesMiB) != int(site.getNodeCount()) || slices.Contains(site.CapacitiesMiB, 0)) {
 		return tomlfile.NewFieldError(prefix+"capacities_mib", "must have a positive number for each of the %d nodes, not %v", site.getNodeCount(), site.CapacitiesMiB)

@@ -711,8 +711,11 @@ type NodeStatus struct {
 	IncompleteSearchCount uint64            `protobuf:"varint,40,opt,name=incomplete_search_count,json=incompleteSearchCount,proto3" json:"incomplete_search_count,omitempty"`
 	Mobility              *MobilityCounters `protobuf:"bytes,24,opt,name=mobility,proto3" json:"mobility,omitempty"`
 	Version               *NodeVersion      `protobuf:"bytes,200,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	Disks                 []*DiskStatus     `protobuf:"bytes,150,rep,name=disks,proto3" json:"disks,omitempty"`
+	// queued_repair_count counts the replicas that the node knows to be damaged or offline, up to 4096.
+	QueuedRepairCount uint32 `protobuf:"varint,151,opt,name=queued_repair_count,json=queuedRepairCount,proto3" json:"queued_repair_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -892,6 +895,107 @@ func (x *NodeStatus) GetVersion() *NodeVersion {
 	return nil
 }
 
+func (x *NodeStatus) GetDisks() []*DiskStatus {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetQueuedRepairCount() uint32 {
+	if x != nil {
+		return x.QueuedRepairCount
+	}
+	return 0
+}
+
+// DiskStatus describes one data directory of a node.
+type DiskStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// problem, if not empty, is why the node does not use the disk.
+	Problem        string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	CapacityBytes  uint64 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	AvailableBytes uint64 `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	ExtentBytes    uint64 `protobuf:"varint,5,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
+	// missing_bytes is the size of the replicas that were on an earlier or offline disk at path, and that the node has yet to copy again.
+	MissingBytes  uint64 `protobuf:"varint,6,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskStatus) Reset() {
+	*x = DiskStatus{}
+	mi := &file_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskStatus) ProtoMessage() {}
+
+func (x *DiskStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskStatus.ProtoReflect.Descriptor instead.
+func (*DiskStatus) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DiskStatus) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *DiskStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *DiskStatus) GetCapacityBytes() uint64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetExtentBytes() uint64 {
+	if x != nil {
+		return x.ExtentBytes
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetMissingBytes() uint64 {
+	if x != nil {
+		return x.MissingBytes
+	}
+	return 0
+}
+
 // ReplicaStatus is the membership that one replica would have after a power loss.
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -905,7 +1009,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1021,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1034,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -973,7 +1077,7 @@ type LeaderStatus struct {
 
 func (x *LeaderStatus) Reset() {
 	*x = LeaderStatus{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1089,7 @@ func (x *LeaderStatus) String() string {
 func (*LeaderStatus) ProtoMessage() {}
 
 func (x *LeaderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1102,7 @@ func (x *LeaderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderStatus.ProtoReflect.Descriptor instead.
 func (*LeaderStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaderStatus) GetGroup() uint32 {
@@ -1064,7 +1168,7 @@ type MobilityStatus struct {
 
 func (x *MobilityStatus) Reset() {
 	*x = MobilityStatus{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1180,7 @@ func (x *MobilityStatus) String() string {
 func (*MobilityStatus) ProtoMessage() {}
 
 func (x *MobilityStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1193,7 @@ func (x *MobilityStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MobilityStatus.ProtoReflect.Descriptor instead.
 func (*MobilityStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MobilityStatus) GetMovesStaging() uint64 {
@@ -1141,7 +1245,7 @@ type MobilityCounters struct {
 
 func (x *MobilityCounters) Reset() {
 	*x = MobilityCounters{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1257,7 @@ func (x *MobilityCounters) String() string {
 func (*MobilityCounters) ProtoMessage() {}
 
 func (x *MobilityCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1270,7 @@ func (x *MobilityCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MobilityCounters.ProtoReflect.Descriptor instead.
 func (*MobilityCounters) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MobilityCounters) GetReleasedCount() uint64 {
@@ -1222,7 +1326,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1338,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1351,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LinkStatus) GetPeerSite() uint32 {
@@ -1351,7 +1455,7 @@ const file_admin_proto_rawDesc = "" +
 	"sourceSite\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xf2\x06\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xce\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -1381,7 +1485,17 @@ const file_admin_proto_rawDesc = "" +
 	"\x18rebuild_bytes_per_second\x18= \x01(\x04R\x15rebuildBytesPerSecond\x126\n" +
 	"\x17incomplete_search_count\x18( \x01(\x04R\x15incompleteSearchCount\x124\n" +
 	"\bmobility\x18\x18 \x01(\v2\x18.roamfs.MobilityCountersR\bmobility\x12.\n" +
-	"\aversion\x18\xc8\x01 \x01(\v2\x13.roamfs.NodeVersionR\aversion\"i\n" +
+	"\aversion\x18\xc8\x01 \x01(\v2\x13.roamfs.NodeVersionR\aversion\x12)\n" +
+	"\x05disks\x18\x96\x01 \x03(\v2\x12.roamfs.DiskStatusR\x05disks\x12/\n" +
+	"\x13queued_repair_count\x18\x97\x01 \x01(\rR\x11queuedRepairCount\"\xd2\x01\n" +
+	"\n" +
+	"DiskStatus\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\x12%\n" +
+	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12'\n" +
+	"\x0favailable_bytes\x18\x04 \x01(\x04R\x0eavailableBytes\x12!\n" +
+	"\fextent_bytes\x18\x05 \x01(\x04R\vextentBytes\x12#\n" +
+	"\rmissing_bytes\x18\x06 \x01(\x04R\fmissingBytes\"i\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\rR\x06voters\x12*\n" +
@@ -1439,7 +1553,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_admin_proto_goTypes = []any{
 	(AdminQuery)(0),           // 0: roamfs.AdminQuery
 	(*AdminRequest)(nil),      // 1: roamfs.AdminRequest
@@ -1448,61 +1562,63 @@ var file_admin_proto_goTypes = []any{
 	(*TrafficReport)(nil),     // 4: roamfs.TrafficReport
 	(*TrafficShare)(nil),      // 5: roamfs.TrafficShare
 	(*NodeStatus)(nil),        // 6: roamfs.NodeStatus
-	(*ReplicaStatus)(nil),     // 7: roamfs.ReplicaStatus
-	(*LeaderStatus)(nil),      // 8: roamfs.LeaderStatus
-	(*MobilityStatus)(nil),    // 9: roamfs.MobilityStatus
-	(*MobilityCounters)(nil),  // 10: roamfs.MobilityCounters
-	(*LinkStatus)(nil),        // 11: roamfs.LinkStatus
-	(*MembershipChange)(nil),  // 12: roamfs.MembershipChange
-	(*FsckRead)(nil),          // 13: roamfs.FsckRead
-	(*FsckInspect)(nil),       // 14: roamfs.FsckInspect
-	(*SiteReport)(nil),        // 15: roamfs.SiteReport
-	(*Recover)(nil),           // 16: roamfs.Recover
-	(*Capacity)(nil),          // 17: roamfs.Capacity
-	(*SiteMap)(nil),           // 18: roamfs.SiteMap
-	(*FsckPage)(nil),          // 19: roamfs.FsckPage
-	(*FsckReplicaCounts)(nil), // 20: roamfs.FsckReplicaCounts
-	(*FsckDigest)(nil),        // 21: roamfs.FsckDigest
-	(*SitePosition)(nil),      // 22: roamfs.SitePosition
-	(*RecoveryReply)(nil),     // 23: roamfs.RecoveryReply
-	(*SiteHistory)(nil),       // 24: roamfs.SiteHistory
-	(*Degradation)(nil),       // 25: roamfs.Degradation
-	(*NodeVersion)(nil),       // 26: roamfs.NodeVersion
+	(*DiskStatus)(nil),        // 7: roamfs.DiskStatus
+	(*ReplicaStatus)(nil),     // 8: roamfs.ReplicaStatus
+	(*LeaderStatus)(nil),      // 9: roamfs.LeaderStatus
+	(*MobilityStatus)(nil),    // 10: roamfs.MobilityStatus
+	(*MobilityCounters)(nil),  // 11: roamfs.MobilityCounters
+	(*LinkStatus)(nil),        // 12: roamfs.LinkStatus
+	(*MembershipChange)(nil),  // 13: roamfs.MembershipChange
+	(*FsckRead)(nil),          // 14: roamfs.FsckRead
+	(*FsckInspect)(nil),       // 15: roamfs.FsckInspect
+	(*SiteReport)(nil),        // 16: roamfs.SiteReport
+	(*Recover)(nil),           // 17: roamfs.Recover
+	(*Capacity)(nil),          // 18: roamfs.Capacity
+	(*SiteMap)(nil),           // 19: roamfs.SiteMap
+	(*FsckPage)(nil),          // 20: roamfs.FsckPage
+	(*FsckReplicaCounts)(nil), // 21: roamfs.FsckReplicaCounts
+	(*FsckDigest)(nil),        // 22: roamfs.FsckDigest
+	(*SitePosition)(nil),      // 23: roamfs.SitePosition
+	(*RecoveryReply)(nil),     // 24: roamfs.RecoveryReply
+	(*SiteHistory)(nil),       // 25: roamfs.SiteHistory
+	(*Degradation)(nil),       // 26: roamfs.Degradation
+	(*NodeVersion)(nil),       // 27: roamfs.NodeVersion
 }
 var file_admin_proto_depIdxs = []int32{
 	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
-	12, // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
-	13, // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
-	14, // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
-	15, // 4: roamfs.AdminRequest.report_history:type_name -> roamfs.SiteReport
+	13, // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
+	14, // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
+	15, // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
+	16, // 4: roamfs.AdminRequest.report_history:type_name -> roamfs.SiteReport
 	2,  // 5: roamfs.AdminRequest.recover_shard:type_name -> roamfs.ShardRecovery
 	4,  // 6: roamfs.AdminRequest.report_traffic:type_name -> roamfs.TrafficReport
-	16, // 7: roamfs.ShardRecovery.recover:type_name -> roamfs.Recover
-	17, // 8: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
-	18, // 9: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
+	17, // 7: roamfs.ShardRecovery.recover:type_name -> roamfs.Recover
+	18, // 8: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
+	19, // 9: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
 	6,  // 10: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
-	19, // 11: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
-	20, // 12: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
-	21, // 13: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
-	22, // 14: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
-	23, // 15: roamfs.AdminResponse.recovery:type_name -> roamfs.RecoveryReply
-	24, // 16: roamfs.AdminResponse.history:type_name -> roamfs.SiteHistory
+	20, // 11: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
+	21, // 12: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
+	22, // 13: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
+	23, // 14: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
+	24, // 15: roamfs.AdminResponse.recovery:type_name -> roamfs.RecoveryReply
+	25, // 16: roamfs.AdminResponse.history:type_name -> roamfs.SiteHistory
 	5,  // 17: roamfs.AdminResponse.traffic_by_path:type_name -> roamfs.TrafficShare
 	5,  // 18: roamfs.AdminResponse.traffic_by_mount:type_name -> roamfs.TrafficShare
 	5,  // 19: roamfs.TrafficReport.shares:type_name -> roamfs.TrafficShare
-	17, // 20: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
-	8,  // 21: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
-	11, // 22: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
-	7,  // 23: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
-	25, // 24: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
-	10, // 25: roamfs.NodeStatus.mobility:type_name -> roamfs.MobilityCounters
-	26, // 26: roamfs.NodeStatus.version:type_name -> roamfs.NodeVersion
-	9,  // 27: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	18, // 20: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
+	9,  // 21: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
+	12, // 22: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
+	8,  // 23: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
+	26, // 24: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
+	11, // 25: roamfs.NodeStatus.mobility:type_name -> roamfs.MobilityCounters
+	27, // 26: roamfs.NodeStatus.version:type_name -> roamfs.NodeVersion
+	7,  // 27: roamfs.NodeStatus.disks:type_name -> roamfs.DiskStatus
+	10, // 28: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1535,7 +1651,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

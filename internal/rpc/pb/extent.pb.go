@@ -1326,9 +1326,11 @@ type ExtentStoreState struct {
 	// reused_bytes is the part of demoted_bytes that has is_reused.
 	ReusedBytes int64 `protobuf:"varint,6,opt,name=reused_bytes,json=reusedBytes,proto3" json:"reused_bytes,omitempty"`
 	// sequence_sum is the sum of the sequences of all replicas, modulo 2^64. Formats 1 and 2 lack it.
-	SequenceSum   *uint64 `protobuf:"fixed64,7,opt,name=sequence_sum,json=sequenceSum,proto3,oneof" json:"sequence_sum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SequenceSum *uint64 `protobuf:"fixed64,7,opt,name=sequence_sum,json=sequenceSum,proto3,oneof" json:"sequence_sum,omitempty"`
+	// replica_bytes_by_disk divides replica_bytes by the number of the disk. The rest is on disk 0.
+	ReplicaBytesByDisk map[uint32]int64 `protobuf:"bytes,8,rep,name=replica_bytes_by_disk,json=replicaBytesByDisk,proto3" json:"replica_bytes_by_disk,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ExtentStoreState) Reset() {
@@ -1410,6 +1412,111 @@ func (x *ExtentStoreState) GetSequenceSum() uint64 {
 	return 0
 }
 
+func (x *ExtentStoreState) GetReplicaBytesByDisk() map[uint32]int64 {
+	if x != nil {
+		return x.ReplicaBytesByDisk
+	}
+	return nil
+}
+
+// ExtentDisks lists the disks that do not hold the index, by their numbers.
+type ExtentDisks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Disks         map[uint32]*ExtentDisk `protobuf:"bytes,1,rep,name=disks,proto3" json:"disks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtentDisks) Reset() {
+	*x = ExtentDisks{}
+	mi := &file_extent_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtentDisks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtentDisks) ProtoMessage() {}
+
+func (x *ExtentDisks) ProtoReflect() protoreflect.Message {
+	mi := &file_extent_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtentDisks.ProtoReflect.Descriptor instead.
+func (*ExtentDisks) Descriptor() ([]byte, []int) {
+	return file_extent_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ExtentDisks) GetDisks() map[uint32]*ExtentDisk {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+// ExtentDisk describes where a disk was last attached.
+type ExtentDisk struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Directory          string                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	IsOnRootFileSystem bool                   `protobuf:"varint,2,opt,name=is_on_root_file_system,json=isOnRootFileSystem,proto3" json:"is_on_root_file_system,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ExtentDisk) Reset() {
+	*x = ExtentDisk{}
+	mi := &file_extent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtentDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtentDisk) ProtoMessage() {}
+
+func (x *ExtentDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_extent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtentDisk.ProtoReflect.Descriptor instead.
+func (*ExtentDisk) Descriptor() ([]byte, []int) {
+	return file_extent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ExtentDisk) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *ExtentDisk) GetIsOnRootFileSystem() bool {
+	if x != nil {
+		return x.IsOnRootFileSystem
+	}
+	return false
+}
+
 // ExtentStoreIdentity is rewritten each time that a store is opened.
 type ExtentStoreIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1425,7 +1532,7 @@ type ExtentStoreIdentity struct {
 
 func (x *ExtentStoreIdentity) Reset() {
 	*x = ExtentStoreIdentity{}
-	mi := &file_extent_proto_msgTypes[14]
+	mi := &file_extent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1544,7 @@ func (x *ExtentStoreIdentity) String() string {
 func (*ExtentStoreIdentity) ProtoMessage() {}
 
 func (x *ExtentStoreIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[14]
+	mi := &file_extent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1557,7 @@ func (x *ExtentStoreIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentStoreIdentity.ProtoReflect.Descriptor instead.
 func (*ExtentStoreIdentity) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{14}
+	return file_extent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExtentStoreIdentity) GetFormatVersion() uint32 {
@@ -1493,7 +1600,7 @@ type ExtentCatchUps struct {
 
 func (x *ExtentCatchUps) Reset() {
 	*x = ExtentCatchUps{}
-	mi := &file_extent_proto_msgTypes[15]
+	mi := &file_extent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1612,7 @@ func (x *ExtentCatchUps) String() string {
 func (*ExtentCatchUps) ProtoMessage() {}
 
 func (x *ExtentCatchUps) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[15]
+	mi := &file_extent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1625,7 @@ func (x *ExtentCatchUps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentCatchUps.ProtoReflect.Descriptor instead.
 func (*ExtentCatchUps) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{15}
+	return file_extent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExtentCatchUps) GetDiskIncarnation() uint64 {
@@ -1557,7 +1664,7 @@ type CacheChunk struct {
 
 func (x *CacheChunk) Reset() {
 	*x = CacheChunk{}
-	mi := &file_extent_proto_msgTypes[16]
+	mi := &file_extent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1676,7 @@ func (x *CacheChunk) String() string {
 func (*CacheChunk) ProtoMessage() {}
 
 func (x *CacheChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[16]
+	mi := &file_extent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1689,7 @@ func (x *CacheChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheChunk.ProtoReflect.Descriptor instead.
 func (*CacheChunk) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{16}
+	return file_extent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CacheChunk) GetPosition() uint64 {
@@ -1661,7 +1768,7 @@ type CacheState struct {
 
 func (x *CacheState) Reset() {
 	*x = CacheState{}
-	mi := &file_extent_proto_msgTypes[17]
+	mi := &file_extent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1780,7 @@ func (x *CacheState) String() string {
 func (*CacheState) ProtoMessage() {}
 
 func (x *CacheState) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[17]
+	mi := &file_extent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1793,7 @@ func (x *CacheState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheState.ProtoReflect.Descriptor instead.
 func (*CacheState) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{17}
+	return file_extent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CacheState) GetEndPosition() uint64 {
@@ -1721,7 +1828,7 @@ type CacheRecord struct {
 
 func (x *CacheRecord) Reset() {
 	*x = CacheRecord{}
-	mi := &file_extent_proto_msgTypes[18]
+	mi := &file_extent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1840,7 @@ func (x *CacheRecord) String() string {
 func (*CacheRecord) ProtoMessage() {}
 
 func (x *CacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[18]
+	mi := &file_extent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1853,7 @@ func (x *CacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheRecord.ProtoReflect.Descriptor instead.
 func (*CacheRecord) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{18}
+	return file_extent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CacheRecord) GetFragment() uint64 {
@@ -1773,7 +1880,7 @@ type CacheRecords struct {
 
 func (x *CacheRecords) Reset() {
 	*x = CacheRecords{}
-	mi := &file_extent_proto_msgTypes[19]
+	mi := &file_extent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1892,7 @@ func (x *CacheRecords) String() string {
 func (*CacheRecords) ProtoMessage() {}
 
 func (x *CacheRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[19]
+	mi := &file_extent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1905,7 @@ func (x *CacheRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheRecords.ProtoReflect.Descriptor instead.
 func (*CacheRecords) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{19}
+	return file_extent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CacheRecords) GetRecords() []*CacheRecord {
@@ -1915,7 +2022,7 @@ const file_extent_proto_rawDesc = "" +
 	"\tis_reused\x18\t \x01(\bR\bisReused\"T\n" +
 	"\x0eExtentLogEntry\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\"\xa5\x02\n" +
+	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\"\xd1\x03\n" +
 	"\x10ExtentStoreState\x12!\n" +
 	"\flast_segment\x18\x01 \x01(\x04R\vlastSegment\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
@@ -1923,8 +2030,22 @@ const file_extent_proto_rawDesc = "" +
 	"\rreplica_bytes\x18\x04 \x01(\x03R\freplicaBytes\x12#\n" +
 	"\rdemoted_bytes\x18\x05 \x01(\x03R\fdemotedBytes\x12!\n" +
 	"\freused_bytes\x18\x06 \x01(\x03R\vreusedBytes\x12&\n" +
-	"\fsequence_sum\x18\a \x01(\x06H\x00R\vsequenceSum\x88\x01\x01B\x0f\n" +
-	"\r_sequence_sum\"\xb6\x01\n" +
+	"\fsequence_sum\x18\a \x01(\x06H\x00R\vsequenceSum\x88\x01\x01\x12c\n" +
+	"\x15replica_bytes_by_disk\x18\b \x03(\v20.roamfs.ExtentStoreState.ReplicaBytesByDiskEntryR\x12replicaBytesByDisk\x1aE\n" +
+	"\x17ReplicaBytesByDiskEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x0f\n" +
+	"\r_sequence_sum\"\x91\x01\n" +
+	"\vExtentDisks\x124\n" +
+	"\x05disks\x18\x01 \x03(\v2\x1e.roamfs.ExtentDisks.DisksEntryR\x05disks\x1aL\n" +
+	"\n" +
+	"DisksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.roamfs.ExtentDiskR\x05value:\x028\x01\"^\n" +
+	"\n" +
+	"ExtentDisk\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x122\n" +
+	"\x16is_on_root_file_system\x18\x02 \x01(\bR\x12isOnRootFileSystem\"\xb6\x01\n" +
 	"\x13ExtentStoreIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -1991,7 +2112,7 @@ func file_extent_proto_rawDescGZIP() []byte {
 }
 
 var file_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_extent_proto_goTypes = []any{
 	(ExtentCode)(0),             // 0: roamfs.ExtentCode
 	(CacheQueue)(0),             // 1: roamfs.CacheQueue
@@ -2009,16 +2130,20 @@ var file_extent_proto_goTypes = []any{
 	(*ExtentReplica)(nil),       // 13: roamfs.ExtentReplica
 	(*ExtentLogEntry)(nil),      // 14: roamfs.ExtentLogEntry
 	(*ExtentStoreState)(nil),    // 15: roamfs.ExtentStoreState
-	(*ExtentStoreIdentity)(nil), // 16: roamfs.ExtentStoreIdentity
-	(*ExtentCatchUps)(nil),      // 17: roamfs.ExtentCatchUps
-	(*CacheChunk)(nil),          // 18: roamfs.CacheChunk
-	(*CacheState)(nil),          // 19: roamfs.CacheState
-	(*CacheRecord)(nil),         // 20: roamfs.CacheRecord
-	(*CacheRecords)(nil),        // 21: roamfs.CacheRecords
-	nil,                         // 22: roamfs.ExtentLogPage.CopiedVersionsEntry
-	(*ExtentClaim)(nil),         // 23: roamfs.ExtentClaim
-	(Class)(0),                  // 24: roamfs.Class
-	(*Extent)(nil),              // 25: roamfs.Extent
+	(*ExtentDisks)(nil),         // 16: roamfs.ExtentDisks
+	(*ExtentDisk)(nil),          // 17: roamfs.ExtentDisk
+	(*ExtentStoreIdentity)(nil), // 18: roamfs.ExtentStoreIdentity
+	(*ExtentCatchUps)(nil),      // 19: roamfs.ExtentCatchUps
+	(*CacheChunk)(nil),          // 20: roamfs.CacheChunk
+	(*CacheState)(nil),          // 21: roamfs.CacheState
+	(*CacheRecord)(nil),         // 22: roamfs.CacheRecord
+	(*CacheRecords)(nil),        // 23: roamfs.CacheRecords
+	nil,                         // 24: roamfs.ExtentLogPage.CopiedVersionsEntry
+	nil,                         // 25: roamfs.ExtentStoreState.ReplicaBytesByDiskEntry
+	nil,                         // 26: roamfs.ExtentDisks.DisksEntry
+	(*ExtentClaim)(nil),         // 27: roamfs.ExtentClaim
+	(Class)(0),                  // 28: roamfs.Class
+	(*Extent)(nil),              // 29: roamfs.Extent
 }
 var file_extent_proto_depIdxs = []int32{
 	4,  // 0: roamfs.ExtentRequest.put:type_name -> roamfs.ExtentPut
@@ -2027,36 +2152,39 @@ var file_extent_proto_depIdxs = []int32{
 	7,  // 3: roamfs.ExtentRequest.touch:type_name -> roamfs.ExtentBatch
 	7,  // 4: roamfs.ExtentRequest.inspect:type_name -> roamfs.ExtentBatch
 	8,  // 5: roamfs.ExtentRequest.list_logs:type_name -> roamfs.ExtentListLogs
-	21, // 6: roamfs.ExtentRequest.cache_records:type_name -> roamfs.CacheRecords
+	23, // 6: roamfs.ExtentRequest.cache_records:type_name -> roamfs.CacheRecords
 	5,  // 7: roamfs.ExtentRequest.read_stored:type_name -> roamfs.ExtentRead
 	5,  // 8: roamfs.ExtentRequest.locate:type_name -> roamfs.ExtentRead
 	7,  // 9: roamfs.ExtentRequest.suggest_audit:type_name -> roamfs.ExtentBatch
 	3,  // 10: roamfs.ExtentRequest.replica_set:type_name -> roamfs.ExtentReplicaSet
-	23, // 11: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
-	24, // 12: roamfs.ExtentPut.class:type_name -> roamfs.Class
-	25, // 13: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
-	24, // 14: roamfs.ExtentRead.class:type_name -> roamfs.Class
+	27, // 11: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
+	28, // 12: roamfs.ExtentPut.class:type_name -> roamfs.Class
+	29, // 13: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
+	28, // 14: roamfs.ExtentRead.class:type_name -> roamfs.Class
 	6,  // 15: roamfs.ExtentRead.excerpt:type_name -> roamfs.ExtentExcerpt
-	25, // 16: roamfs.ExtentExcerpt.source:type_name -> roamfs.Extent
-	23, // 17: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
+	29, // 16: roamfs.ExtentExcerpt.source:type_name -> roamfs.Extent
+	27, // 17: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
 	9,  // 18: roamfs.ExtentListLogs.cursors:type_name -> roamfs.ExtentLogCursor
-	23, // 19: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
+	27, // 19: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
 	9,  // 20: roamfs.ExtentLogPage.cursor:type_name -> roamfs.ExtentLogCursor
-	22, // 21: roamfs.ExtentLogPage.copied_versions:type_name -> roamfs.ExtentLogPage.CopiedVersionsEntry
+	24, // 21: roamfs.ExtentLogPage.copied_versions:type_name -> roamfs.ExtentLogPage.CopiedVersionsEntry
 	0,  // 22: roamfs.ExtentResponse.code:type_name -> roamfs.ExtentCode
 	3,  // 23: roamfs.ExtentResponse.replica_set:type_name -> roamfs.ExtentReplicaSet
 	10, // 24: roamfs.ExtentResponse.pages:type_name -> roamfs.ExtentLogPage
-	23, // 25: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
-	23, // 26: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
-	23, // 27: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
-	9,  // 28: roamfs.ExtentStoreIdentity.ancestors:type_name -> roamfs.ExtentLogCursor
-	1,  // 29: roamfs.CacheChunk.queue:type_name -> roamfs.CacheQueue
-	20, // 30: roamfs.CacheRecords.records:type_name -> roamfs.CacheRecord
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	27, // 25: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
+	27, // 26: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
+	27, // 27: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
+	25, // 28: roamfs.ExtentStoreState.replica_bytes_by_disk:type_name -> roamfs.ExtentStoreState.ReplicaBytesByDiskEntry
+	26, // 29: roamfs.ExtentDisks.disks:type_name -> roamfs.ExtentDisks.DisksEntry
+	9,  // 30: roamfs.ExtentStoreIdentity.ancestors:type_name -> roamfs.ExtentLogCursor
+	1,  // 31: roamfs.CacheChunk.queue:type_name -> roamfs.CacheQueue
+	22, // 32: roamfs.CacheRecords.records:type_name -> roamfs.CacheRecord
+	17, // 33: roamfs.ExtentDisks.DisksEntry.value:type_name -> roamfs.ExtentDisk
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_extent_proto_init() }
@@ -2085,7 +2213,7 @@ func file_extent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_extent_proto_rawDesc), len(file_extent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,8 +68,8 @@ func (service *Service) isSpaceSweepDue() bool {
 	if clock.Now() < clock.Instant(service.nextSpaceSweep.Load()) {
 		return false
 	}
-	unusedBytes, err := service.space.getUnusedBytes()
-	return err == nil && unusedBytes+service.space.getEvictableBytes() < min(lowSpaceBytes, service.space.capacityBytes/4)
+	usage, err := service.space.getUsage()
+	return err == nil && usage.UnusedBytes+usage.evictableBytes-service.space.pendingBytes.Load() < min(lowSpaceBytes, usage.CapacityBytes/4)
 }
 
 // sweepForSpace is a fast sweep, if one is due. Anti-entropy copies nothing until it has ended.

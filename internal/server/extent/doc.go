@@ -14,6 +14,7 @@
 //   - A node does not acknowledge a put for a replica set that it knows to be outdated, and CatchUp
 //     reads only logs of voters that know the learner. So CatchUp sees every put that omitted the learner.
 //   - Only a voter that has caught up, and has verified its index, can prove that an extent is absent, and only while its set has no uncopied voter.
+//   - A replica on a disk that is offline is damaged, not absent, and is repaired like one.
 //   - A replica is freed or demoted only on a verdict that was requested after its last put or stage,
 //     or after all voters have confirmed an extent of a group that the node has left.
 //   - A call fails with ErrUnreachable because peers are silent, never because a transfer is slow.

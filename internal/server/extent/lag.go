@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -27,7 +28,8 @@ type lagTracker struct {
 	// copiedVersions has ExtentLogPage.copied_versions of all groups.
 	copiedVersions map[siblingLog]uint64
 	// lostExtents has the queued extents of which no voter had a good copy.
-	lostExtents sync.Map
+	lostExtents       sync.Map
+	queuedRepairCount atomic.Int64
 }
 
 // recordCopy follows the copy of page, which is the last of log. It has is_caught_up only if it includes the recent entries.
@@ -91,10 +93,15 @@ func (service *Service) compareSiblings(ctx context.Context, groupsByNode map[ui
 			return err
 		}
 	}
+	hasUnqueuedRepairs := service.store.HasUnqueuedRepairs()
 	// A cursor passes a missing extent only after its repair is queued, so the queue is read after the cursors.
 	queued, err := service.store.ListRepairs(maxListedRepairCount)
 	if err != nil {
 		return err
+	}
+	service.lag.queuedRepairCount.Store(int64(len(queued)))
+	if hasUnqueuedRepairs {
+		return nil
 	}
 	hasRepair := map[uint32]bool{}
 	for _, id := range queued {

@@ -1,10 +1,12 @@
 package extent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -22,7 +24,7 @@ const (
 	// maxRepairBytes bounds the extents that anti-entropy holds in memory, and separately those of CatchUp.
 	maxRepairBytes = 32 << 20
 	// repairBatchLength is the number of queued repairs that are attempted per Intervals.AntiEntropy,
-	// unless all succeed.
+	// if all fail.
 	repairBatchLength = 64
 	scrubBatchLength  = 64
 )
@@ -133,22 +135,30 @@ func (service *Service) readFromSiblings(ctx context.Context, extent *pb.Extent,
 	return nil
 }
 
-// repairQueuedReplicas works through the repair queue until a batch has a failure.
-func (service *Service) repairQueuedReplicas(ctx context.Context) error {
+// repairQueuedReplicas works through the repair queue until all repairs of a batch fail.
+func (service *Service) repairQueuedReplicas(ctx context.Context) (firstErr error) {
 	for {
 		claims, err := service.store.ScanClaims(store.ScanRepair, repairBatchLength)
 		if err != nil || len(claims) == 0 {
-			return err
+			return cmp.Or(err, firstErr)
 		}
 		if _, err := service.auditReplicas(ctx, claims); err != nil {
 			return err
 		}
-		var failures []error
+		failures := make([]error, len(claims))
+		var repairs sync.WaitGroup
 		for index, verdict := range service.getVerdicts(ctx, claims) {
-			failures = append(failures, service.repairReplica(ctx, claims[index], verdict))
+			// A failed disk queues millions of repairs, so they are paced like a rebuild.
+			repairs.Go(func() {
+				failures[index] = service.rebuilds.copyClaims(ctx, service.getGroup(claims[index].Extent), claims[index:index+1],
+					func(ctx context.Context, claim *pb.ExtentClaim) error {
+						return service.repairReplica(ctx, claim, verdict)
+					})
+			})
 		}
-		if err := errors.Join(failures...); err != nil || len(claims) < repairBatchLength {
-			return err
+		repairs.Wait()
+		if firstErr = cmp.Or(firstErr, cmp.Or(failures...)); !slices.Contains(failures, nil) || len(claims) < repairBatchLength {
+			return firstErr
 		}
 	}
 }
@@ -159,6 +169,15 @@ func (service *Service) repairReplica(ctx context.Context, claim *pb.ExtentClaim
 	extent.Site = service.config.Site
 	if !store.IsRelease(verdict) && extentrpc.IsMember(service.client.GetReplicas(extent), service.config.Node) {
 		err := service.restoreReplica(claim, func(run block.Run) error {
+			// The replicas of a failed disk must not take the space of saves. The site map moves extent groups away instead.
+			if service.store.IsOffline(id) {
+				if service.space.isBelowPercent(sitemap.MinCopyHeadroomPercent) {
+					return extentrpc.ErrNoSpace
+				}
+				if err := service.readFromSiblings(ctx, extent, run); !isWithoutGoodCopy(err) && !hasCorruptCause(err) {
+					return err
+				}
+			}
 			return service.readEachBlock(ctx, extent, run, pb.Class_CLASS_MIGRATION, new(atomic.Int64))
 		})
 		if isWithoutGoodCopy(err) {

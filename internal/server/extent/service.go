@@ -32,7 +32,10 @@ type Auditor func(ctx context.Context, claims []*pb.ExtentClaim) ([]pb.ExtentVer
 
 // ServiceConfig configures a Service.
 type ServiceConfig struct {
+	// Directory has the index and the cache. Disks and Owner are those of store.Config.
 	Directory  string
+	Disks      []string
+	Owner      string
 	Site       uint32
 	Node       uint32
 	ShardCount uint32
@@ -49,12 +52,11 @@ type ServiceConfig struct {
 	// founded or since CatchUp.
 	IsCaughtUp func(group uint32) bool
 	Rebuild    RebuildConfig
-	// CapacityBytes limits replicas plus cache. 0 means the size of the file system.
+	// CapacityBytes limits replicas plus cache. 0 means the size of the disks' file systems.
 	CapacityBytes int64
 	// CacheBytes limits cached and demoted extents. 0 means a tenth of the capacity.
 	CacheBytes int64
-	// ReserveBytes is the space that extents leave free for the Raft log and the indexes. 0 means
-	// 5% of the file system, from 512 MiB to 2 GiB, but at most half of it.
+	// ReserveBytes is that of store.Config. It is for the Raft log and the indexes.
 	ReserveBytes int64
 	Intervals    Intervals
 	Logger       *slog.Logger
@@ -158,7 +160,18 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	service.startTask("scrub", config.Intervals.Scrub, service.scrubReplicas)
 	service.startTask("scrub of the extent index", config.Intervals.Scrub, service.store.ScrubIndex)
 	service.startTask("scrub of the cache index", config.Intervals.Scrub, service.cache.ScrubIndex)
+	if service.store.HasExternalDisks() {
+		service.startDiskTasks()
+	}
 	return service, nil
+}
+
+func (service *Service) startDiskTasks() {
+	pause := service.config.Intervals.Maintenance
+	service.startTask("queueing of offline replicas", pause, service.store.QueueOfflineReplicas)
+	for index, directory := range service.config.Disks {
+		service.startTask("maintenance of "+directory, pause, func(ctx context.Context) error { return service.store.MaintainDisk(ctx, index) })
+	}
 }
 
 func (service *Service) openStorage() (err error) {
@@ -166,6 +179,7 @@ func (service *Service) openStorage() (err error) {
 	fileSystem := store.NewLocalFileSystem(config.OnWriteFailure)
 	service.store, err = store.Open(store.Config{
 		FileSystem: fileSystem, Directory: config.Directory, ShardCount: config.ShardCount,
+		DiskFileSystem: store.NewLocalFileSystem(nil), Disks: config.Disks, Owner: config.Owner, ReserveBytes: config.ReserveBytes,
 		Logger: config.Logger, OnFatalError: config.OnFatalError, OnDamage: config.OnDamage,
 	})
 	if err != nil {

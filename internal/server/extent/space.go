@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/server/extent/cache"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
@@ -16,69 +13,73 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
-const (
-	// The default reserve is a twentieth of the file system within these limits, and at most half of it.
-	minDefaultReserveBytes = 512 << 20
-	maxDefaultReserveBytes = 2 << 30
-)
-
-// spaceManager admits writes to the store and the cache, and evicts to make space for them.
-// Evictable bytes are cached blocks and demoted replicas.
+// spaceManager admits writes to the store and the cache, and evicts to make space for them. It treats all disks as one, because
+// the store fills them evenly. The cache is beside the index, which may have a file system of its own.
 type spaceManager struct {
 	directory string
 	store     *store.Store
 	cache     *cache.Cache
 
-	capacityBytes, cacheLimitBytes, reserveBytes int64
+	// maxCapacityBytes and maxCacheBytes are the configured limits, or 0.
+	maxCapacityBytes, maxCacheBytes int64
 	// pendingBytes counts the admitted writes that have not ended.
 	pendingBytes atomic.Int64
-	// availableBytes is the space for replicas, including evictable bytes, at the last measureSpace.
+
+	// measureSpace sets the next six fields.
+
+	// availableBytes is the space for replicas, including evictable bytes.
 	availableBytes atomic.Int64
-	// usableBytes is the part of capacityBytes that other files in the file system left then.
+	// usableBytes is the part of the capacity that other files in the file systems leave.
 	usableBytes atomic.Int64
+	// cacheLimitBytes limits the cached blocks and the demoted replicas, and cacheSpaceBytes is the part of that for which there is space.
+	cacheLimitBytes, cacheSpaceBytes atomic.Int64
+	// spareBytes is the space for the Raft log and the databases.
+	spareBytes atomic.Int64
+	// sharesIndexDisk is diskUsage.hasIndex.
+	sharesIndexDisk atomic.Bool
+
 	// writeMutex is held for reading by each admitted write. It is locked before evictionMutex.
 	writeMutex    sync.RWMutex
 	evictionMutex sync.Mutex
 }
 
 func newSpaceManager(config ServiceConfig, replicas *store.Store, blocks *cache.Cache) (*spaceManager, error) {
-	totalBytes, _, err := getFileSystemBytes(config.Directory)
-	if err != nil {
+	space := &spaceManager{directory: config.Directory, store: replicas, cache: blocks, maxCapacityBytes: config.CapacityBytes, maxCacheBytes: config.CacheBytes}
+	if err := space.measureSpace(); err != nil {
 		return nil, err
 	}
-	space := &spaceManager{directory: config.Directory, store: replicas, cache: blocks}
-	space.reserveBytes = cmp.Or(config.ReserveBytes, min(max(totalBytes/20, minDefaultReserveBytes), maxDefaultReserveBytes, totalBytes/2))
-	space.capacityBytes = min(cmp.Or(config.CapacityBytes, totalBytes), max(0, totalBytes-space.reserveBytes))
-	space.cacheLimitBytes = cmp.Or(config.CacheBytes, space.capacityBytes/10)
 	return space, space.enforceLimits()
 }
 
-func getFileSystemBytes(directory string) (totalBytes, freeBytes int64, err error) {
-	var status unix.Statfs_t
-	if err := unix.Statfs(directory, &status); err != nil {
-		return 0, 0, &fs.PathError{Op: "statfs", Path: directory, Err: err}
+// diskUsage is one measurement of the online disks.
+type diskUsage struct {
+	store.Space
+	// hasIndex means that the index and the cache share a file system with a disk.
+	hasIndex bool
+	// evictableBytes are the demoted replicas, and with hasIndex the cached blocks.
+	replicaBytes, evictableBytes int64
+}
+
+// getUsage limits Space by the configured capacity.
+func (space *spaceManager) getUsage() (usage diskUsage, err error) {
+	usage.Space, usage.hasIndex, err = space.store.MeasureDisks()
+	usage.replicaBytes, usage.evictableBytes = space.store.GetOnlineBytes(), space.store.GetState().DemotedBytes
+	if usage.hasIndex {
+		usage.evictableBytes = space.cache.GetByteCount()
 	}
-	return int64(status.Blocks) * status.Frsize, int64(status.Bavail) * status.Frsize, nil
+	usage.CapacityBytes = min(cmp.Or(space.maxCapacityBytes, usage.CapacityBytes), usage.CapacityBytes)
+	usage.UnusedBytes = min(usage.UnusedBytes, usage.CapacityBytes-usage.replicaBytes-usage.evictableBytes)
+	return usage, err
 }
 
-func (space *spaceManager) getEvictableBytes() int64 {
-	return space.cache.GetByteCount()
-}
+// getCacheLimit returns the most cached blocks and demoted replicas that there is space for.
+func (space *spaceManager) getCacheLimit() int64 { return space.cacheSpaceBytes.Load() }
 
-// getCacheLimit returns the most evictable bytes that the replicas leave space for.
-func (space *spaceManager) getCacheLimit() int64 {
-	return min(space.cacheLimitBytes, space.availableBytes.Load())
-}
-
-// getUnusedBytes returns the space that is left without eviction. It is negative above a limit.
-func (space *spaceManager) getUnusedBytes() (int64, error) {
-	_, freeBytes, err := getFileSystemBytes(space.directory)
-	return space.computeUnusedBytes(freeBytes, space.store.GetState().ReplicaBytes+space.getEvictableBytes()) - space.pendingBytes.Load(), err
-}
-
-// computeUnusedBytes limits freeBytes of the file system by the reserve, and by the capacity that storedBytes leave.
-func (space *spaceManager) computeUnusedBytes(freeBytes, storedBytes int64) int64 {
-	return min(space.capacityBytes-storedBytes, freeBytes-space.reserveBytes)
+// getFreeBytes returns the space that is left after the admitted writes without eviction, which is negative above a limit, and with it.
+func (space *spaceManager) getFreeBytes() (unusedBytes, availableBytes int64, err error) {
+	usage, err := space.getUsage()
+	unusedBytes = usage.UnusedBytes - space.pendingBytes.Load()
+	return unusedBytes, unusedBytes + usage.evictableBytes, err
 }
 
 // reserveReplica admits a write of byteCount bytes that leaves headroomPercent of usableBytes unused
@@ -92,8 +93,8 @@ func (space *spaceManager) reserveReplica(byteCount int64, headroomPercent uint3
 	for err == nil {
 		space.writeMutex.RLock()
 		space.pendingBytes.Add(byteCount)
-		unusedBytes, statErr := space.getUnusedBytes()
-		if statErr == nil && unusedBytes >= 0 && unusedBytes+space.getEvictableBytes() >= headroomBytes {
+		unusedBytes, availableBytes, statErr := space.getFreeBytes()
+		if statErr == nil && unusedBytes >= 0 && availableBytes >= headroomBytes {
 			return release, nil
 		}
 		release()
@@ -108,8 +109,8 @@ func (space *spaceManager) reserveReplica(byteCount int64, headroomPercent uint3
 // evictable. Like makeSpace, it decides that only while no write is in progress.
 func (space *spaceManager) checkHeadroom(byteCount, headroomBytes int64) error {
 	checkOnce := func() error {
-		unusedBytes, err := space.getUnusedBytes()
-		if availableBytes := unusedBytes + space.getEvictableBytes(); err == nil && availableBytes-byteCount < headroomBytes {
+		_, availableBytes, err := space.getFreeBytes()
+		if err == nil && availableBytes-byteCount < headroomBytes {
 			return fmt.Errorf("%w: %q has %d bytes available and keeps %d for saves", extentrpc.ErrNoSpace, space.directory, availableBytes, headroomBytes)
 		}
 		return err
@@ -124,15 +125,15 @@ func (space *spaceManager) checkHeadroom(byteCount, headroomBytes int64) error {
 
 // isBelowPercent reports whether less than percent of usableBytes is unused or evictable. It is false if statfs fails.
 func (space *spaceManager) isBelowPercent(percent int64) bool {
-	unusedBytes, err := space.getUnusedBytes()
-	return err == nil && unusedBytes+space.getEvictableBytes() < space.usableBytes.Load()/100*percent
+	_, availableBytes, err := space.getFreeBytes()
+	return err == nil && availableBytes < space.usableBytes.Load()/100*percent
 }
 
 // makeSpace evicts until byteCount bytes are unused. A write in progress may be counted both as
 // pending and as used, so ErrNoSpace is returned only if it also holds without any.
 func (space *spaceManager) makeSpace(byteCount int64) error {
 	getExcessBytes := func() (int64, error) {
-		unusedBytes, err := space.getUnusedBytes()
+		unusedBytes, _, err := space.getFreeBytes()
 		return byteCount - unusedBytes, err
 	}
 	if err := space.evictWhile(getExcessBytes); !errors.Is(err, extentrpc.ErrNoSpace) {
@@ -150,6 +151,9 @@ func (space *spaceManager) reserveCache(length int64, purpose cache.Purpose) (re
 
 // writeCache runs write, which adds length bytes that the cache has reserved.
 func (space *spaceManager) writeCache(length int, write func() error) error {
+	if !space.sharesIndexDisk.Load() {
+		return write()
+	}
 	release, err := space.reserveReplica(int64(length), 0)
 	if err != nil {
 		return err
@@ -177,11 +181,15 @@ func (space *spaceManager) evictWhile(getExcessBytes func() (int64, error)) erro
 		if err != nil || excessBytes <= 0 {
 			return err
 		}
-		evictableBytes := space.getEvictableBytes()
-		if evictableBytes == 0 {
-			return fmt.Errorf("%w: %q is %d bytes short of its capacity of %d bytes or its reserve of %d free bytes",
-				extentrpc.ErrNoSpace, space.directory, excessBytes, space.capacityBytes, space.reserveBytes)
+		usage, err := space.getUsage()
+		if err != nil {
+			return err
 		}
+		if usage.evictableBytes == 0 {
+			return fmt.Errorf("%w: %q is %d bytes short of its capacity of %d bytes or its reserve of %d free bytes",
+				extentrpc.ErrNoSpace, space.directory, excessBytes, usage.CapacityBytes, usage.ReserveBytes)
+		}
+		evictableBytes := space.cache.GetByteCount()
 		// Reclaiming demoted replicas needs fsyncs, so each pass frees more than the excess.
 		if err := space.cache.Trim(max(0, evictableBytes-excessBytes-min(evictableBytes/64, 64<<20))); err != nil {
 			return err
@@ -191,7 +199,7 @@ func (space *spaceManager) evictWhile(getExcessBytes func() (int64, error)) erro
 
 // enforceLimits evicts after demotions, or growth of other files, have exceeded a limit.
 func (space *spaceManager) enforceLimits() error {
-	if err := errors.Join(space.cache.Trim(space.cacheLimitBytes), space.reclaimSpace()); err != nil {
+	if err := errors.Join(space.cache.Trim(space.cacheLimitBytes.Load()), space.reclaimSpace()); err != nil {
 		return err
 	}
 	if err := space.makeSpace(0); err != nil && !errors.Is(err, extentrpc.ErrNoSpace) {
@@ -201,23 +209,38 @@ func (space *spaceManager) enforceLimits() error {
 }
 
 func (space *spaceManager) measureSpace() error {
-	_, freeBytes, err := getFileSystemBytes(space.directory)
-	if err != nil {
+	usage, err := space.getUsage()
+	indexSpace, indexErr := space.store.MeasureFileSystem(space.directory)
+	if err := errors.Join(err, indexErr); err != nil {
 		return err
 	}
-	replicaBytes, evictableBytes := space.store.GetState().ReplicaBytes, space.getEvictableBytes()
-	availableBytes := max(0, space.computeUnusedBytes(freeBytes, replicaBytes+evictableBytes)+evictableBytes)
+	availableBytes := max(0, usage.UnusedBytes+usage.evictableBytes)
+	indexBytes := indexSpace.UnusedBytes + space.cache.GetByteCount()
+	spareBytes, cacheLimitBytes := min(availableBytes, indexBytes), cmp.Or(space.maxCacheBytes, usage.CapacityBytes/10)
+	if !usage.hasIndex {
+		// The demoted replicas are on the disks. The cache leaves half of the space to the Raft log, the state and the index.
+		indexBytes -= usage.evictableBytes
+		spareBytes, cacheLimitBytes = indexBytes, min(cacheLimitBytes, max(0, indexBytes/2))
+	}
+	// Each put needs the index, so the disks are of no use without space for that. A disk that it shares fills up to the whole reserve.
+	if indexBytes < -indexSpace.ReserveBytes/2 || !usage.hasIndex && indexBytes < 0 {
+		availableBytes = 0
+	}
+	space.sharesIndexDisk.Store(usage.hasIndex)
 	space.availableBytes.Store(availableBytes)
-	space.usableBytes.Store(min(space.capacityBytes, replicaBytes+evictableBytes+max(0, freeBytes-space.reserveBytes)))
+	space.usableBytes.Store(min(usage.CapacityBytes, usage.replicaBytes+usage.evictableBytes+max(0, usage.UnusedBytes)))
+	space.cacheLimitBytes.Store(cacheLimitBytes)
+	space.cacheSpaceBytes.Store(min(cacheLimitBytes, max(0, spareBytes)))
+	space.spareBytes.Store(indexSpace.ReserveBytes + max(0, spareBytes))
 	return nil
 }
 
 // MeasureSpace updates HasFreeSpace and GetSpareBytes, which otherwise happens once per Intervals.Maintenance.
 func (service *Service) MeasureSpace() error { return service.space.measureSpace() }
 
-// GetSpareBytes returns the reserve plus the space for more replicas. It does no I/O.
+// GetSpareBytes returns the space in the file system of the index that replicas have not taken, with its reserve. It does no I/O.
 func (service *Service) GetSpareBytes() int64 {
-	return service.space.reserveBytes + service.space.availableBytes.Load()
+	return service.space.spareBytes.Load()
 }
 
 // HasFreeSpace reports whether the node has space for extents. It does no I/O.
@@ -227,6 +250,6 @@ func (service *Service) HasFreeSpace() bool {
 
 // HasSpaceForSnapshot reports whether half of the reserve is free. The other half is for the Raft log and the flushes.
 func (service *Service) HasSpaceForSnapshot() bool {
-	_, freeBytes, err := getFileSystemBytes(service.space.directory)
-	return err == nil && freeBytes >= service.space.reserveBytes/2
+	indexSpace, err := service.store.MeasureFileSystem(service.space.directory)
+	return err == nil && indexSpace.UnusedBytes >= -indexSpace.ReserveBytes/2
 }

@@ -16,7 +16,7 @@ type Status struct {
 	CapacityBytes int64
 	// AvailableBytes is the space for more replicas. It includes CacheBytes.
 	AvailableBytes int64
-	// ReplicaBytes and ReplicaCount describe the durable replicas.
+	// ReplicaBytes is the size of the replicas on online disks. ReplicaCount includes those on offline disks.
 	ReplicaBytes, ReplicaCount int64
 	// CacheBytes is the size of the cached blocks and the demoted replicas.
 	CacheBytes int64
@@ -57,9 +57,9 @@ func (service *Service) GetStatus() Status {
 	return Status{
 		CapacityBytes:     service.space.usableBytes.Load(),
 		AvailableBytes:    service.space.availableBytes.Load(),
-		ReplicaBytes:      state.ReplicaBytes,
+		ReplicaBytes:      service.store.GetOnlineBytes(),
 		ReplicaCount:      state.ReplicaCount,
-		CacheBytes:        service.space.getEvictableBytes(),
+		CacheBytes:        service.cache.GetByteCount(),
 		WrittenBytes:      counters.writtenBytes.Load(),
 		ReadBytes:         counters.readBytes.Load(),
 		CacheHitBytes:     counters.cacheHitBytes.Load(),
@@ -78,6 +78,12 @@ func (service *Service) GetStatus() Status {
 	}
 }
 
+// ListDisks returns the state of each disk. It calls statfs.
+func (service *Service) ListDisks() []store.DiskStatus { return service.store.ListDisks() }
+
+// GetQueuedRepairCount returns the length of the repair queue at the last ListCurrentGroups, up to maxListedRepairCount. It does no I/O.
+func (service *Service) GetQueuedRepairCount() int64 { return service.lag.queuedRepairCount.Load() }
+
 // ReplicaState is the result of InspectReplicas for one claim.
 type ReplicaState int
 
@@ -86,6 +92,8 @@ const (
 	ReplicaMissing ReplicaState = iota
 	ReplicaDurable
 	ReplicaCorrupt
+	// ReplicaOffline is on a disk that is offline, and may return.
+	ReplicaOffline
 )
 
 // InspectReplicas reports for each claim whether this node holds a durable replica. With verify, it
@@ -110,6 +118,8 @@ func (service *Service) inspectReplica(extent *pb.Extent, verify bool) (ReplicaS
 	switch {
 	case errors.Is(err, extentrpc.ErrNotFound) || replica.GetIsDemoted():
 		return ReplicaMissing, nil
+	case (err != nil || replica.IsDamaged) && service.store.IsOffline(block.GetID(extent)):
+		return ReplicaOffline, nil
 	case errors.Is(err, extentrpc.ErrCorrupt) || err == nil && (replica.IsDamaged || replica.Claim.Extent.Length != extent.GetLength()):
 		return ReplicaCorrupt, nil
 	default:

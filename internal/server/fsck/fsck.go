@@ -61,6 +61,8 @@ type Report struct {
 	IncompleteFiles int `json:"incomplete_files"`
 	// RackViolations describes the replicas that share a rack although the site has another. They are not damage.
 	RackViolations []string `json:"rack_violations,omitempty"`
+	// DiskProblems describes the disks that are offline, or whose replicas are being copied again. Those replicas are counted separately.
+	DiskProblems []string `json:"disk_problems,omitempty"`
 	// Repair is present after a repair.
 	Repair *RepairReport `json:"repair,omitempty"`
 	// Unreachable names what could not be audited.
@@ -174,6 +176,7 @@ func (audit *audit) checkSites() {
 		for _, violation := range site.RackViolations {
 			audit.report.RackViolations = append(audit.report.RackViolations, fmt.Sprintf("%s: %v", site.Name, violation))
 		}
+		audit.report.DiskProblems = append(audit.report.DiskProblems, site.ListDiskProblems()...)
 		for _, shard := range site.UnderReplicatedShards {
 			audit.addFinding(&finding{kind: underReplicated, subject: fmt.Sprintf("shard %d at %s", shard, site.Name), detail: "has a replica that is silent or behind"})
 		}

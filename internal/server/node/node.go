@@ -55,9 +55,14 @@ const DefaultMetadataCacheBytes = 1 << 30
 type Config struct {
 	Cluster *cluster.Config
 	// Name selects the node in Cluster. Credentials must have been issued for it.
-	Name          string
-	DataDirectory string
-	// WitnessPath names a file outside DataDirectory that stays with the machine. It is created if it is absent.
+	Name string
+	// DataDirectory is the first disk for file data, and MoreDataDirectories are the others. Their order does not matter once the node has run.
+	DataDirectory       string
+	MoreDataDirectories []string
+	// MetadataDirectory has the identity, the Raft log, the state, the extent index and the site cache. "" means the data directory
+	// that has them, or else the first.
+	MetadataDirectory string
+	// WitnessPath names a file outside those directories that stays with the machine. It is created if it is absent.
 	WitnessPath string
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
@@ -78,11 +83,13 @@ type Config struct {
 
 // Node is a running storage node.
 type Node struct {
-	site, number     uint32
-	clusterFile      *cluster.Config
-	logger           *slog.Logger
-	startedAt        clock.Instant
-	directory        *os.File
+	site, number uint32
+	clusterFile  *cluster.Config
+	logger       *slog.Logger
+	startedAt    clock.Instant
+	directory    *os.File
+	// diskOwner labels the node's disks.
+	diskOwner        string
 	cacheBudget      shard.CacheBudget
 	paging           shard.PagingLimits
 	prefetchThrottle *throttle
@@ -182,7 +189,11 @@ func (node *Node) openDirectory(config *Config) (err error) {
 		FormatVersion: format.Baseline, Cluster: config.Cluster.Name, ShardCount: config.Cluster.ShardCount, Site: node.site, Node: node.number,
 		Authority: config.Credentials.GetAuthorityID(), Generation: config.Cluster.Generation,
 	}
-	if node.directory, err = openDataDirectory(config.DataDirectory, identity); err != nil {
+	node.diskOwner = identity.describeOwner()
+	if err := resolveDirectories(config, identity); err != nil {
+		return err
+	}
+	if node.directory, err = openDataDirectory(config.MetadataDirectory, identity); err != nil {
 		return err
 	}
 	node.closers = append(node.closers, node.directory.Close)
@@ -243,8 +254,8 @@ func (node *Node) openNetwork(config *Config) (err error) {
 
 func (node *Node) openExtents(config *Config) (err error) {
 	node.extents, err = extent.OpenService(extent.ServiceConfig{
-		Directory: filepath.Join(config.DataDirectory, extentDirectoryName),
-		Site:      node.site, Node: node.number, ShardCount: config.Cluster.ShardCount,
+		Directory: filepath.Join(config.MetadataDirectory, extentDirectoryName), Disks: config.listExtentDirectories(), Owner: node.diskOwner,
+		Site: node.site, Node: node.number, ShardCount: config.Cluster.ShardCount,
 		Sites: func() []uint32 { return node.getConfig().GetSiteNumbers() }, IsSiteRemoved: node.isSiteRemoved,
 		Shards: extentclient.NewShardMap(node.watcher, node.announcer.updateAll),
 		LAN:    node.lan, Gateway: node.gateway, Auditor: node.auditor.auditClaims, IsCaughtUp: node.learners.isCaughtUp,
@@ -270,7 +281,7 @@ func (node *Node) openHost(config *Config) (err error) {
 		initialGroups = append(initialGroups, multiraft.InitialGroup{Number: group, Nodes: sitemap.GetReplicaSet(initial, group).Voters})
 	}
 	node.host, err = multiraft.Open(multiraft.Config{
-		Node: node.number, Directory: filepath.Join(config.DataDirectory, raftDirectoryName),
+		Node: node.number, Directory: filepath.Join(config.MetadataDirectory, raftDirectoryName),
 		Peers: node.listSiteNodes(), InitialGroups: initialGroups, Network: node.lan, GetLogLimit: node.getLogLimit, AreInSameRack: node.areInSameRack,
 		NewApplication: node.startApplication, IsReadyToVote: node.learners.isReadyToVote, MayRebalance: node.mayRebalance, Logger: node.logger,
 		GetConditions: node.health.getConditions, OnHealthChange: node.announceHealth, OnWriteFailure: node.health.handleWriteFailure,

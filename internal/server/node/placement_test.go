@@ -26,7 +26,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
-var placementSeed = flag.Uint64("placement-seed", 1, "the seed of the faults in TestPlacementChangesKeepAllCopies")
+var placementSeed = flag.Uint64("placement-seed", 1, "the seed of the faults in TestPlacementChangesKeepAllCopies and TestDisksNodesAndRacksFailUnderLoad")
 
 // placementTest is a site whose first extents are watched on all nodes while it changes.
 type placementTest struct {
@@ -133,16 +133,7 @@ func (test *placementTest) failNodes(random *rand.Rand, nodes []uint32, backupDi
 	}
 	for _, node := range nodes {
 		directory, backup := test.GetDataDirectory(node), filepath.Join(backupDirectory, fmt.Sprint(node))
-		var err error
-		switch disk := []string{"current", "empty", "old"}[random.IntN(3)]; disk {
-		case "empty":
-			err = os.RemoveAll(directory)
-		case "old":
-			err = errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backup)))
-		}
-		if err != nil {
-			test.t.Fatal(err)
-		}
+		requireNoError(test.t, replaceDisk([]string{"current", "empty", "old"}[random.IntN(3)], directory, backup))
 		test.StartNode(node)
 	}
 }
@@ -170,13 +161,7 @@ func TestPlacementChangesKeepAllCopies(t *testing.T) {
 		test.StartNode(node)
 		test.WaitUntilHealthy()
 	}
-	test.files = test.mount.saveFiles(t, 100)
-	for _, file := range test.files {
-		inode, err := test.mount.getInode(file)
-		requireNoError(t, err)
-		test.claims = append(test.claims, &pb.ExtentClaim{Extent: inode.Slices[0].Extent, File: file})
-	}
-	waitUntilFullyReplicated(t, test.Cluster, len(test.files))
+	test.saveWatchedFiles(100)
 	for range nodeCount - initialNodeCount {
 		added := test.DeclareNode(1, true)
 		requireNoError(t, test.Admin.AddNode(t.Context(), test.GetConfig(0).GetSite(1), added))

@@ -139,7 +139,8 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 		IncompleteSearchCount: uint64(extents.IncompleteSearchCount),
 		RebuiltBytes:          uint64(extents.RebuiltBytes), RebuildBytesPerSecond: uint64(extents.RebuildBytesPerSecond),
 	}
-	status.Version = node.getVersion()
+	status.Version, status.Disks = node.getVersion(), node.listDisks()
+	status.QueuedRepairCount = uint32(node.extents.GetQueuedRepairCount())
 	status.LaggingExtentSets = slices.DeleteFunc(slices.Clone(status.CompleteExtentSets), func(group uint32) bool { return slices.Contains(currentGroups, group) })
 	status.Suspension, status.IsOutdated = node.admission.describeSuspension()
 	ledGroups := node.announcer.listLedGroups()

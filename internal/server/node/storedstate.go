@@ -60,6 +60,8 @@ func (node *Node) inspectLocally(ctx context.Context, inspect *pb.FsckInspect) (
 			counts.Missing = 1
 		case extent.ReplicaCorrupt:
 			counts.Corrupt = 1
+		case extent.ReplicaOffline:
+			counts.Unknown = 1
 		}
 		response.ReplicaCounts = append(response.ReplicaCounts, counts)
 	}
@@ -103,6 +105,7 @@ func (node *Node) inspectAtVoters(ctx context.Context, inspect *pb.FsckInspect) 
 				total.Durable += answer.ReplicaCounts[index].Durable
 				total.Missing += answer.ReplicaCounts[index].Missing
 				total.Corrupt += answer.ReplicaCounts[index].Corrupt
+				total.Unknown += answer.ReplicaCounts[index].Unknown
 			}
 		})
 	}

@@ -90,6 +90,10 @@ type NodeStatus struct {
 	AvailableBytes uint64 `json:"available_bytes"`
 	ExtentBytes    uint64 `json:"extent_bytes"`
 	CacheBytes     uint64 `json:"cache_bytes"`
+	// Disks is empty for a node that is down.
+	Disks []DiskStatus `json:"disks"`
+	// QueuedRepairCount is that of pb.NodeStatus.
+	QueuedRepairCount uint32 `json:"queued_repairs"`
 	// RequestCount counts the requests of mounts since the node started, without heartbeats.
 	RequestCount uint64 `json:"requests"`
 	// IncompleteSearchCount is that of pb.NodeStatus.
@@ -325,10 +329,10 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, site *pb.AdminResponse,
 		Name: client.GetNodeName(node.Node), Number: node.Node, Rack: sitemap.FindNode(siteMap, node.Node).GetRack(), State: "up", Error: node.Error,
 		Membership: strings.ToLower(strings.TrimPrefix(membership, "SITE_NODE_STATE_")), LeaderCount: len(node.Leaders),
 		MountCount: node.MountCount, ExtentBytes: node.ExtentBytes, CacheBytes: node.CacheBytes, RequestCount: node.RequestCount,
-		IncompleteSearchCount: node.IncompleteSearchCount,
-		CapacityBytes:         node.Capacity.GetTotalBytes(), AvailableBytes: node.Capacity.GetAvailableBytes(),
+		IncompleteSearchCount: node.IncompleteSearchCount, QueuedRepairCount: node.QueuedRepairCount,
+		CapacityBytes: node.Capacity.GetTotalBytes(), AvailableBytes: node.Capacity.GetAvailableBytes(),
 	}
-	status.NodeVersion = summarizeVersion(node.Version)
+	status.NodeVersion, status.Disks = summarizeVersion(node.Version), summarizeDisks(node.Disks)
 	if node.IsOutdated {
 		status.Suspension = node.Suspension
 	}

@@ -45,7 +45,7 @@ var definitions = slices.Concat(nodeFaults, []definition{
 
 // stopsNodes reports whether the fault leaves no room for a node fault at the same time.
 func (d definition) stopsNodes() bool {
-	return d.kind == history.FaultSiteDown || slices.ContainsFunc(slices.Concat(nodeFaults, maintenanceFaults, rackFaults), func(other definition) bool { return other.name == d.name })
+	return d.kind == history.FaultSiteDown || slices.ContainsFunc(slices.Concat(nodeFaults, maintenanceFaults, rackFaults, diskFaults), func(other definition) bool { return other.name == d.name })
 }
 
 // drawOutage favours long outages, which pass through the states of the short ones.
@@ -89,31 +89,48 @@ func (n *Nemesis) restartSite(sites []string) error {
 	return n.interruptProcesses(sim.KindNode, n.listNodes(sites), sim.ActionKill, n.drawOutage())
 }
 
-// changeDisks kills the nodes, calls change with each one's data directory, and starts them.
-func (n *Nemesis) changeDisks(ids []string, change func(directory string) error) error {
-	err := n.controlProcesses(sim.KindNode, ids, sim.ActionKill)
-	for _, id := range ids {
-		if err == nil {
-			err = change(n.Simulation.Directory.GetDataDirectory(id))
-		}
+// changeStoppedNodes kills the nodes, calls change, and starts them.
+func (n *Nemesis) changeStoppedNodes(ids []string, change func() error) error {
+	if err := n.controlProcesses(sim.KindNode, ids, sim.ActionKill); err != nil {
+		return err
 	}
-	if err != nil {
+	if err := change(); err != nil {
 		return err
 	}
 	return n.controlProcesses(sim.KindNode, ids, sim.ActionStart)
 }
 
-func (n *Nemesis) wipeNodes(ids []string) error { return n.changeDisks(ids, os.RemoveAll) }
+// changeDirectories calls change with each of directories while the nodes are down.
+func (n *Nemesis) changeDirectories(ids, directories []string, change func(directory string) error) error {
+	return n.changeStoppedNodes(ids, func() (err error) {
+		for _, directory := range directories {
+			err = errors.Join(err, change(directory))
+		}
+		return err
+	})
+}
 
-// rollBackNodes restarts the nodes from copies of their disks that are a few seconds old.
+func (n *Nemesis) wipeNodes(ids []string) error {
+	return n.wipeDirectories(ids, n.listAllDirectories(ids))
+}
+
+func (n *Nemesis) wipeDirectories(ids, directories []string) error {
+	return n.changeDirectories(ids, directories, os.RemoveAll)
+}
+
 func (n *Nemesis) rollBackNodes(ids []string) error {
+	return n.rollBackDirectories(ids, n.listAllDirectories(ids))
+}
+
+// rollBackDirectories restarts the nodes from copies of directories that are a few seconds old.
+func (n *Nemesis) rollBackDirectories(ids, directories []string) error {
 	const suffix = ".backup"
-	err := n.changeDisks(ids, func(directory string) error { return os.CopyFS(directory+suffix, os.DirFS(directory)) })
+	err := n.changeDirectories(ids, directories, func(directory string) error { return os.CopyFS(directory+suffix, os.DirFS(directory)) })
 	if err != nil {
 		return err
 	}
 	time.Sleep(n.drawDuration(2*time.Second, 5*time.Second))
-	return n.changeDisks(ids, func(directory string) error {
+	return n.changeDirectories(ids, directories, func(directory string) error {
 		return errors.Join(os.RemoveAll(directory), os.Rename(directory+suffix, directory))
 	})
 }

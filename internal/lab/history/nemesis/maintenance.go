@@ -79,7 +79,7 @@ func (n *Nemesis) chooseNodePairs() []string {
 
 // attachSmallDisks gives the nodes, which are of different sites, small empty disks.
 func (n *Nemesis) attachSmallDisks(ids []string) (disks []*sim.SmallDisk, err error) {
-	err = n.changeDisks(ids, func(directory string) error {
+	err = n.changeDirectories(ids, n.listMetadataDirectories(ids), func(directory string) error {
 		if err := os.RemoveAll(directory); err != nil {
 			return err
 		}

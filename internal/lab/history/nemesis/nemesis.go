@@ -89,7 +89,7 @@ func listNames(faults []definition) (names []string) {
 
 // CheckFaultNames returns an error for the first name that is not a fault.
 func CheckFaultNames(names []string) error {
-	known := slices.Concat(ListFaultNames(), ListMaintenanceFaultNames(), ListRackFaultNames())
+	known := slices.Concat(ListFaultNames(), ListMaintenanceFaultNames(), ListRackFaultNames(), ListDiskFaultNames())
 	for _, name := range names {
 		if !slices.Contains(known, name) {
 			return fmt.Errorf("unknown fault %q; the faults are %v", name, known)
@@ -119,7 +119,7 @@ func (n *Nemesis) InjectFaults(ctx context.Context, names []string, duration tim
 }
 
 func (n *Nemesis) injectRounds(ctx context.Context, names []string, duration time.Duration) error {
-	deadline, known := time.Now().Add(duration), slices.Concat(definitions, maintenanceFaults, rackFaults)
+	deadline, known := time.Now().Add(duration), slices.Concat(definitions, maintenanceFaults, rackFaults, diskFaults)
 	for len(names) > 0 {
 		for _, index := range n.random.Perm(len(names)) {
 			if ctx.Err() != nil || duration > 0 && time.Now().After(deadline) {

@@ -121,6 +121,11 @@ func (batch *Batch) SetRow(key []byte, source interface{ MarshalVT() ([]byte, er
 // DeleteRow removes the row at key, if there is one.
 func (batch *Batch) DeleteRow(key []byte) { batch.RecordError(batch.batch.Delete(key, nil)) }
 
+// DeleteRows removes the rows in [start, end).
+func (batch *Batch) DeleteRows(start, end []byte) {
+	batch.RecordError(batch.batch.DeleteRange(start, end, nil))
+}
+
 // AddNumber adds delta to the Number at key, which is 0 if it is absent.
 func (batch *Batch) AddNumber(key []byte, delta int) {
 	var number Number

@@ -99,16 +99,19 @@ func (store *Store) Reclaim() error {
 	store.reclaimMutex.Lock()
 	defer store.reclaimMutex.Unlock()
 	for store.IsVerified() && store.hasGarbage.Swap(false) {
-		if err := store.reclaimBatch(); err != nil {
-			store.hasGarbage.Store(true)
-			return err
+		// The garbage of an offline disk waits for its return.
+		for _, disk := range store.listOnlineDisks() {
+			if err := store.checkDiskError(disk, store.reclaimBatch(disk)); err != nil {
+				store.hasGarbage.Store(true)
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (store *Store) reclaimBatch() error {
-	segments, err := store.listGarbage()
+func (store *Store) reclaimBatch(disk *disk) error {
+	segments, err := store.listGarbage(disk)
 	if err != nil || len(segments) == 0 {
 		return err
 	}
@@ -116,7 +119,10 @@ func (store *Store) reclaimBatch() error {
 		return err
 	}
 	for _, garbage := range segments {
-		if err := store.deallocateGarbage(garbage); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := store.probeDisk(disk); err != nil {
+			return err
+		}
+		if err := store.deallocateGarbage(disk, garbage); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -132,12 +138,13 @@ func (store *Store) reclaimBatch() error {
 	})
 }
 
-func (store *Store) listGarbage() ([]*segmentGarbage, error) {
+func (store *Store) listGarbage(disk *disk) ([]*segmentGarbage, error) {
 	snapshot := store.index.NewSnapshot()
 	defer snapshot.Close()
 	var segments []*segmentGarbage
 	rowCount := 0
-	err := rows.Visit(snapshot, rows.MakeKey(prefixGarbage), rows.MakeKey(prefixGarbage+1), func(key []byte, length *rows.Number) bool {
+	start, end := makeDiskRange(prefixGarbage, disk.number)
+	err := rows.Visit(snapshot, start, end, func(key []byte, length *rows.Number) bool {
 		if segment := rows.GetKeyValue(key, 0); len(segments) == 0 || segments[len(segments)-1].segment != segment {
 			segments = append(segments, &segmentGarbage{segment: segment})
 		}
@@ -159,13 +166,13 @@ func (store *Store) listGarbage() ([]*segmentGarbage, error) {
 	return segments, err
 }
 
-func (store *Store) deallocateGarbage(garbage *segmentGarbage) error {
-	fileSystem, path := store.config.FileSystem, store.getSegmentPath(garbage.segment)
+func (store *Store) deallocateGarbage(disk *disk, garbage *segmentGarbage) error {
+	fileSystem, path := disk.fileSystem, store.getSegmentPath(garbage.segment)
 	if garbage.isWhole {
 		if err := fileSystem.Remove(path); err != nil {
 			return err
 		}
-		return syncDirectory(fileSystem, store.getSegmentDirectory())
+		return syncDirectory(fileSystem, store.getSegmentDirectory(disk.directory))
 	}
 	var holes []ByteRange
 	for _, hole := range garbage.ranges {

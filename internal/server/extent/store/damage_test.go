@@ -46,7 +46,7 @@ func TestOpenDetectsTableThatManifestHasLost(t *testing.T) {
 func TestOpenAddsSequenceSumToOlderFormat(t *testing.T) {
 	config := newConfig(NewLocalFileSystem(nil), t.TempDir())
 	store := openStore(t, config)
-	requireError(t, errors.Join(putExtent(store, 1), putExtent(store, 2), store.lanes.sealAll()), nil)
+	requireError(t, errors.Join(putExtent(store, 1), putExtent(store, 2), store.closeDisks()), nil)
 	requireError(t, store.updateIndex(func(update *indexUpdate) {
 		update.state.SequenceSum = nil
 		update.DeleteRow([]byte{prefixCatchUps})

@@ -31,7 +31,7 @@ func (store *Store) GetDemotedBytes(isReused bool) int64 {
 // RecordUse moves id to the end of the queue of reused replicas, if it is demoted.
 func (store *Store) RecordUse(id block.ID) error {
 	return store.updateIndex(func(update *indexUpdate) {
-		if replica := update.getReplica(id); replica.GetIsDemoted() {
+		if replica := update.getReplica(id); replica.GetIsDemoted() && !replica.IsDamaged {
 			update.removeReplica(replica)
 			replica.IsReused = true
 			update.insertReplica(replica)

@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -56,6 +58,33 @@ func (localFileSystem) StartWriteback(file vfs.File, dirty ByteRange) error {
 
 func (localFileSystem) DropCachedPages(file vfs.File, clean ByteRange) {
 	_ = unix.Fadvise(int(file.Fd()), clean.Offset, clean.Length, unix.FADV_DONTNEED) // After a failure the pages stay cached.
+}
+
+type fileID struct{ device, inode uint64 }
+
+// getFileID returns zero for a file that is not the operating system's.
+func getFileID(info fs.FileInfo) fileID {
+	if status, isLocal := info.Sys().(*syscall.Stat_t); isLocal {
+		return fileID{status.Dev, status.Ino}
+	}
+	return fileID{}
+}
+
+// createDirectories durably creates directory and its ancestors.
+func createDirectories(fileSystem FileSystem, directory string) error {
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	for ; ; directory = fileSystem.PathDir(directory) {
+		err := syncDirectory(fileSystem, directory)
+		// An unreadable ancestor was not created by this process.
+		if errors.Is(err, fs.ErrPermission) {
+			return nil
+		}
+		if err != nil || directory == fileSystem.PathDir(directory) {
+			return err
+		}
+	}
 }
 
 func syncDirectory(fileSystem FileSystem, path string) error {

@@ -13,6 +13,7 @@ import (
 const (
 	prefixIdentity    = 'i' // -> ExtentStoreIdentity
 	prefixState       = 'm' // -> ExtentStoreState
+	prefixDisks       = 'd' // -> ExtentDisks
 	prefixReplica     = 'r' // extent ID -> ExtentReplica
 	prefixLog         = 'l' // shard, sequence -> ExtentLogEntry
 	prefixEviction    = 'e' // sequence -> ExtentLogEntry
@@ -73,13 +74,13 @@ func (store *Store) Checkpoint() error {
 	return store.SyncIndex()
 }
 
-// getReplica returns the row of id, or nil.
+// getReplica returns the row of id, or nil. A damaged one must not be stored again, because its disk may only be offline.
 func (update *indexUpdate) getReplica(id block.ID) *pb.ExtentReplica {
 	replica := &pb.ExtentReplica{}
 	if !update.GetRow(makeExtentKey(prefixReplica, id), replica) {
 		return nil
 	}
-	return replica
+	return update.store.applyDiskState(replica)
 }
 
 // insertReplica adds the row of an extent that has none, and its log or eviction entry.
@@ -125,6 +126,14 @@ func countReplica(state *pb.ExtentStoreState, replica *pb.ExtentReplica, sign in
 	}
 	state.ReplicaCount += sign
 	state.ReplicaBytes += sign * getRecordLength(replica)
+	if number := getDiskNumber(replica.Segment); number != 0 {
+		if state.ReplicaBytesByDisk == nil {
+			state.ReplicaBytesByDisk = map[uint32]int64{}
+		}
+		if state.ReplicaBytesByDisk[number] += sign * getRecordLength(replica); state.ReplicaBytesByDisk[number] == 0 {
+			delete(state.ReplicaBytesByDisk, number)
+		}
+	}
 }
 
 func (update *indexUpdate) addLiveCount(segment uint64, delta int) {

@@ -29,11 +29,11 @@ type laneSet struct {
 	small, large, background []*lane
 }
 
-func newLaneSet(store *Store) laneSet {
+func newLaneSet(store *Store, disk *disk) laneSet {
 	makeLanes := func(count int) []*lane {
 		lanes := make([]*lane, count)
 		for index := range lanes {
-			lanes[index] = &lane{store: store, flushToken: make(chan struct{}, 1)}
+			lanes[index] = &lane{store: store, disk: disk, flushToken: make(chan struct{}, 1)}
 		}
 		return lanes
 	}
@@ -65,6 +65,7 @@ func (set laneSet) sealAll() error {
 // during an fsync and form the next group. The lock order is appendMutex, flushToken, groupMutex.
 type lane struct {
 	store    *Store
+	disk     *disk
 	putCount atomic.Int32
 
 	// appendMutex guards file, segment and length. file is nil if no segment is open.
@@ -122,13 +123,16 @@ func (lane *lane) putRecord(claim *pb.ExtentClaim, run block.Run, isCached bool)
 func (lane *lane) appendRecord(replica *pb.ExtentReplica, header, data []byte, isCached bool) (group *commitGroup, err error) {
 	lane.appendMutex.Lock()
 	defer lane.appendMutex.Unlock()
+	if err := lane.disk.getFailure(); err != nil {
+		return nil, err
+	}
 	if lane.length >= lane.store.config.SegmentBytes {
 		if err := lane.sealLocked(); err != nil {
 			return nil, err
 		}
 	}
 	if lane.file == nil {
-		if lane.segment, lane.file, err = lane.store.createSegment(); err != nil {
+		if lane.segment, lane.file, err = lane.store.createSegment(lane.disk); err != nil {
 			return nil, err
 		}
 	}
@@ -185,11 +189,15 @@ func (lane *lane) flushNextGroup() {
 	if lane.flushErr == nil {
 		err := group.file.SyncData()
 		if err == nil {
-			err = lane.store.indexRecords(group.replicas)
+			err = lane.store.indexRecords(lane.disk, group.replicas)
 		}
 		if err != nil {
 			lane.flushErr = fmt.Errorf("commit to segment %q: %w", lane.store.getSegmentPath(group.replicas[0].Segment), err)
-			lane.store.config.OnFatalError(lane.flushErr)
+			if lane.disk.isInternal {
+				lane.store.config.OnFatalError(lane.flushErr)
+			} else {
+				lane.store.failDisk(lane.disk, lane.flushErr)
+			}
 		}
 	}
 	group.err = lane.flushErr
@@ -207,7 +215,7 @@ func (lane *lane) sealLocked() error {
 	lane.flushToken <- struct{}{}
 	defer func() { <-lane.flushToken }()
 	lane.flushNextGroup()
-	err := errors.Join(lane.flushErr, lane.file.Close())
+	err := errors.Join(lane.flushErr, lane.file.Close(), lane.disk.getFailure())
 	if err == nil {
 		err = lane.store.sealSegment(lane.segment, lane.length)
 	}

@@ -12,6 +12,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
 )
 
+var errDiskOffline = errors.New("its disk is offline")
+
 // GetReplica returns the row of id, which may be demoted or damaged, or ErrNotFound.
 func (store *Store) GetReplica(id block.ID) (*pb.ExtentReplica, error) {
 	replica := &pb.ExtentReplica{}
@@ -22,7 +24,7 @@ func (store *Store) GetReplica(id block.ID) (*pb.ExtentReplica, error) {
 	if !isFound {
 		return nil, ErrNotFound
 	}
-	return replica, nil
+	return store.applyDiskState(replica), nil
 }
 
 // IsDurable reports whether replica, which may be nil, counts toward a quorum.
@@ -50,7 +52,7 @@ func (store *Store) Put(claim *pb.ExtentClaim, run block.Run, options PutOptions
 	if previous != nil && (previous.Claim.File != claim.File || previous.Claim.Extent.Length != claim.Extent.Length || !slices.Equal(previous.Checksums, run.Checksums)) {
 		return fmt.Errorf("%w: %v", ErrConflict, id)
 	}
-	return store.lanes.selectLane(len(run.Data), options.IsBackground).putRecord(claim, run, !options.IsSecondary || len(run.Data) <= maxSmallLength)
+	return store.putRecord(claim, run, options)
 }
 
 // Touch has the effect of Put on each claim that has an undamaged replica for its file, demoted or not, and
@@ -127,7 +129,7 @@ func (store *Store) readExtent(extent *pb.Extent, run block.Run, isUse bool) err
 		if readErr == nil && isUse && replica.IsDemoted {
 			return store.RecordUse(block.GetID(extent))
 		}
-		if !errors.Is(readErr, block.ErrCorrupt) {
+		if !errors.Is(readErr, block.ErrCorrupt) || errors.Is(readErr, errDiskOffline) {
 			return readErr
 		}
 		// The record may have been freed or replaced since its row was read.
@@ -138,6 +140,9 @@ func (store *Store) readExtent(extent *pb.Extent, run block.Run, isUse bool) err
 }
 
 func (store *Store) readReplica(replica *pb.ExtentReplica, run block.Run) error {
+	if !store.isDiskOnline(getDiskNumber(replica.Segment)) {
+		return fmt.Errorf("%w: extent %v: %w", block.ErrCorrupt, block.GetID(replica.Claim.Extent), errDiskOffline)
+	}
 	file, err := store.config.FileSystem.Open(store.getSegmentPath(replica.Segment))
 	if err == nil {
 		defer file.Close()
@@ -154,13 +159,14 @@ func isMediumError(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
 }
 
-// markDamaged reports whether the index still named the record of observed.
+// markDamaged reports whether the index still named the record of observed. It marks nothing on a disk that has failed as a whole.
 func (store *Store) markDamaged(observed *pb.ExtentReplica) (isCurrent bool, err error) {
-	id := block.GetID(observed.Claim.Extent)
+	id, disk := block.GetID(observed.Claim.Extent), store.getDisk(getDiskNumber(observed.Segment))
+	isDiskPresent := disk != nil && disk.getFailure() == nil && store.probeDisk(disk) == nil
 	err = store.updateIndex(func(update *indexUpdate) {
-		replica := update.getReplica(id)
-		isCurrent = replica != nil && replica.Segment == observed.Segment && replica.RecordOffset == observed.RecordOffset
-		if !isCurrent || replica.IsDamaged {
+		replica := &pb.ExtentReplica{} // getReplica would report all replicas of a disk that is being verified as damaged.
+		isCurrent = update.GetRow(makeExtentKey(prefixReplica, id), replica) && replica.Segment == observed.Segment && replica.RecordOffset == observed.RecordOffset
+		if !isCurrent || replica.IsDamaged || !isDiskPresent {
 			return
 		}
 		store.config.Logger.Warn("extent replica is damaged", "extent", id, "segment", store.getSegmentPath(replica.Segment), "offset", replica.RecordOffset)

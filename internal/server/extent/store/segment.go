@@ -38,12 +38,13 @@ func getDataEnd(replica *pb.ExtentReplica) int64 {
 	return replica.RecordOffset + int64(replica.HeaderLength) + int64(replica.Claim.Extent.Length)
 }
 
-func (store *Store) getSegmentDirectory() string {
-	return store.config.FileSystem.PathJoin(store.config.Directory, "segments")
+func (store *Store) getSegmentDirectory(diskDirectory string) string {
+	return store.config.FileSystem.PathJoin(diskDirectory, "segments")
 }
 
+// getSegmentPath requires that the disk of segment has been attached.
 func (store *Store) getSegmentPath(segment uint64) string {
-	return store.config.FileSystem.PathJoin(store.getSegmentDirectory(), fmt.Sprintf("%012d", segment))
+	return store.config.FileSystem.PathJoin(store.getSegmentDirectory(store.getDisk(getDiskNumber(segment)).directory), fmt.Sprintf("%012d", segment))
 }
 
 func encodeHeader(header *pb.ExtentRecordHeader) ([]byte, error) {
@@ -96,23 +97,31 @@ func readBlocks(file io.ReaderAt, replica *pb.ExtentReplica, run block.Run) erro
 	return run.Verify(replica.Claim.Extent, blocks)
 }
 
-// createSegment returns a new empty segment that Open would replay.
-func (store *Store) createSegment() (segment uint64, file vfs.File, err error) {
+// allocateSegment returns the ID of a new segment of disk, which Open would replay.
+func (store *Store) allocateSegment(disk *disk) (segment uint64, err error) {
 	err = store.updateIndex(func(update *indexUpdate) {
 		update.state.LastSegment++
-		segment = update.state.LastSegment
+		segment = uint64(disk.number)<<diskNumberShift | update.state.LastSegment
 		update.SetRow(rows.MakeKey(prefixOpenSegment, segment), rows.Number(0))
 	})
 	if err == nil {
 		err = store.SyncIndex()
 	}
-	if err != nil {
+	return segment, err
+}
+
+// createSegment returns a new empty segment of disk.
+func (store *Store) createSegment(disk *disk) (segment uint64, file vfs.File, err error) {
+	if err := store.probeDisk(disk); err != nil {
 		return 0, nil, err
 	}
-	if file, err = store.config.FileSystem.Create(store.getSegmentPath(segment), vfs.WriteCategoryUnspecified); err != nil {
+	if segment, err = store.allocateSegment(disk); err != nil {
+		return 0, nil, err
+	}
+	if file, err = disk.fileSystem.Create(store.getSegmentPath(segment), vfs.WriteCategoryUnspecified); err != nil {
 		return 0, nil, errors.Join(err, store.sealSegment(segment, 0))
 	}
-	if err := syncDirectory(store.config.FileSystem, store.getSegmentDirectory()); err != nil {
+	if err := syncDirectory(disk.fileSystem, store.getSegmentDirectory(disk.directory)); err != nil {
 		return 0, nil, errors.Join(err, file.Close(), store.sealSegment(segment, 0))
 	}
 	return segment, file, nil
@@ -120,21 +129,27 @@ func (store *Store) createSegment() (segment uint64, file vfs.File, err error) {
 
 // indexRecords adds consecutive fsynced records of one open segment to the index. A record
 // replaces an earlier one of the same extent.
-func (store *Store) indexRecords(replicas []*pb.ExtentReplica) error {
-	return store.updateIndex(func(update *indexUpdate) {
-		for _, replica := range replicas {
-			id := block.GetID(replica.Claim.Extent)
-			if previous := update.getReplica(id); previous != nil {
-				replica.Claim = selectClaim(previous.Claim, replica.Claim)
-				update.freeReplica(previous)
-			}
-			update.insertReplica(replica)
-			store.protectLocked(id)
+func (store *Store) indexRecords(disk *disk, replicas []*pb.ExtentReplica) error {
+	return store.updateIndex(func(update *indexUpdate) { update.addRecords(disk, replicas) })
+}
+
+func (update *indexUpdate) addRecords(disk *disk, replicas []*pb.ExtentReplica) {
+	if err := disk.getFailure(); err != nil {
+		update.RecordError(err)
+		return
+	}
+	for _, replica := range replicas {
+		id := block.GetID(replica.Claim.Extent)
+		if previous := update.getReplica(id); previous != nil {
+			replica.Claim = selectClaim(previous.Claim, replica.Claim)
+			update.freeReplica(previous)
 		}
-		last := replicas[len(replicas)-1]
-		update.addLiveCount(last.Segment, len(replicas))
-		update.SetRow(rows.MakeKey(prefixOpenSegment, last.Segment), rows.Number(last.RecordOffset+getRecordLength(last)))
-	})
+		update.insertReplica(replica)
+		update.store.protectLocked(id)
+	}
+	last := replicas[len(replicas)-1]
+	update.addLiveCount(last.Segment, len(replicas))
+	update.SetRow(rows.MakeKey(prefixOpenSegment, last.Segment), rows.Number(last.RecordOffset+getRecordLength(last)))
 }
 
 // sealSegment closes a segment whose records end at length. Any bytes after it are garbage.
@@ -152,13 +167,22 @@ func (store *Store) sealSegment(segment uint64, length int64) error {
 	})
 }
 
+// recoverSegments indexes the records that were written to disk before a crash or its failure.
+func (store *Store) recoverSegments(disk *disk) error {
+	if err := store.reopenReturnedSegments(disk); err != nil {
+		return err
+	}
+	return store.replayOpenSegments(disk)
+}
+
 // reopenReturnedSegments makes replayOpenSegments continue each recovered segment that has a record after its indexed length.
 //
 // A truncated or absent file cannot be told from one whose later writes a power loss has prevented, so a start on an incomplete
 // copy seals the segment too early. The row of a recovered segment therefore outlasts even the removal of its file.
-func (store *Store) reopenReturnedSegments() error {
+func (store *Store) reopenReturnedSegments(disk *disk) error {
+	start, end := makeDiskRange(prefixRecovered, disk.number)
 	var reopenErr error
-	err := rows.Visit(store.index, rows.MakeKey(prefixRecovered), rows.MakeKey(prefixRecovered+1), func(key []byte, indexedLength *rows.Number) bool {
+	err := rows.Visit(store.index, start, end, func(key []byte, indexedLength *rows.Number) bool {
 		reopenErr = store.reopenSegment(rows.GetKeyValue(key, 0), int64(*indexedLength))
 		return reopenErr == nil
 	})
@@ -185,9 +209,10 @@ func (store *Store) reopenSegment(segment uint64, indexedLength int64) error {
 }
 
 // replayOpenSegments indexes the last records of the segments that a crash has left open, and seals them as recovered.
-func (store *Store) replayOpenSegments() error {
+func (store *Store) replayOpenSegments(disk *disk) error {
+	start, end := makeDiskRange(prefixOpenSegment, disk.number)
 	var replayErr error
-	err := rows.Visit(store.index, rows.MakeKey(prefixOpenSegment), rows.MakeKey(prefixOpenSegment+1), func(key []byte, indexedLength *rows.Number) bool {
+	err := rows.Visit(store.index, start, end, func(key []byte, indexedLength *rows.Number) bool {
 		replayErr = store.recoverSegment(rows.GetKeyValue(key, 0), int64(*indexedLength))
 		return replayErr == nil
 	})
@@ -214,7 +239,8 @@ func (store *Store) recoverSegment(segment uint64, indexedLength int64) error {
 // replaySegment indexes the complete records from offset on and returns their end. A lane appends
 // without gaps, so no record after an incomplete one was acknowledged.
 func (store *Store) replaySegment(segment uint64, offset int64) (int64, error) {
-	file, err := store.config.FileSystem.OpenReadWrite(store.getSegmentPath(segment), vfs.WriteCategoryUnspecified)
+	disk := store.getDisk(getDiskNumber(segment))
+	file, err := disk.fileSystem.OpenReadWrite(store.getSegmentPath(segment), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return 0, err
 	}
@@ -233,7 +259,7 @@ func (store *Store) replaySegment(segment uint64, offset int64) (int64, error) {
 			return offset, nil
 		}
 		if err == nil {
-			err = store.indexRecords([]*pb.ExtentReplica{replica})
+			err = store.indexRecords(disk, []*pb.ExtentReplica{replica})
 		}
 		if err != nil {
 			return 0, err

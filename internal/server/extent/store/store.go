@@ -1,7 +1,7 @@
 // Package store keeps the extent replicas of one node on disk.
 //
 // Extents are appended as self-describing records to segment files, and a Pebble index maps each ID
-// to its record. Memory use is bounded, and Open waits only for the records since the last checkpoint.
+// to its record. The segments may be on several disks. Memory use is bounded, and Open waits only for the records since the last checkpoint.
 //
 // Invariants:
 //   - A record is fsynced before the index names it. A put therefore needs one fsync, which it
@@ -13,16 +13,18 @@
 //   - Nothing is deallocated, and no replica is touched, until the index has been verified after Open.
 //   - Each replica has one entry in the log of its shard, or in an eviction queue if it is demoted.
 //     Each put and touch moves the entry to the end of the log.
+//   - A replica counts as durable only while its disk is online. That of an offline disk is damaged, never absent.
 //   - A verdict never applies to a replica that was put, touched or confirmed after its Audit began.
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +44,7 @@ const (
 	maxAncestorCount    = 32
 	defaultSegmentBytes = 1 << 30
 	indexCacheBytes     = 32 << 20
+	lockFileName        = "lock"
 )
 
 // ErrNotFound means that the store has no replica of an extent.
@@ -53,14 +56,23 @@ var ErrConflict = errors.New("extent ID is in use for other content")
 // Config configures a Store.
 type Config struct {
 	FileSystem FileSystem
-	Directory  string
-	ShardCount uint32
+	// Directory has the index.
+	Directory string
+	// Disks are the directories for segments, of which one may be Directory. nil means Directory alone.
+	Disks []string
+	// DiskFileSystem reaches the Disks other than Directory, whose failures are not the node's. nil means FileSystem.
+	DiskFileSystem FileSystem
+	// Owner describes the node. A disk that has been labelled by another is not used.
+	Owner string
+	// ReserveBytes is the space that replicas leave free in each file system. 0 means 5% of it, from 512 MiB to 2 GiB, but at most half.
+	ReserveBytes int64
+	ShardCount   uint32
 	// SegmentBytes is the length at which a segment is sealed. 0 means 1 GiB.
 	SegmentBytes int64
 	// VerificationTimeout is how long Open waits for IsVerified. 0 means 1 s, and a negative value not at all.
 	VerificationTimeout time.Duration
 	Logger              *slog.Logger
-	// OnFatalError is called when an fsync fails, after which the lane refuses every put.
+	// OnFatalError is called when an fsync in Directory fails, after which the lane refuses every put.
 	OnFatalError func(error)
 	// OnDamage is called when the index turns out to be damaged. A call that needs a damaged row fails.
 	OnDamage func(error)
@@ -71,7 +83,15 @@ type Store struct {
 	config   Config
 	index    *pebble.DB
 	identity *pb.ExtentStoreIdentity
-	lanes    laneSet
+
+	slots       []*diskSlot
+	indexDevice uint64
+	// attachMutex serialises the changes of disks and diskRows, whose values are immutable. It is locked before updateMutex.
+	attachMutex sync.Mutex
+	disks       atomic.Pointer[map[uint32]*disk]
+	diskRows    atomic.Pointer[pb.ExtentDisks]
+	// offlineCount counts the failures of disks, and queuedOfflineCount those whose replicas are in the repair queue.
+	offlineCount, queuedOfflineCount atomic.Uint64
 
 	// updateMutex serialises index updates. It is never held during an fsync.
 	updateMutex sync.Mutex
@@ -99,10 +119,20 @@ func Open(config Config) (*Store, error) {
 	if config.SegmentBytes == 0 {
 		config.SegmentBytes = defaultSegmentBytes
 	}
+	if len(config.Disks) == 0 {
+		config.Disks = []string{config.Directory}
+	}
+	config.DiskFileSystem = cmp.Or(config.DiskFileSystem, config.FileSystem)
 	store := &Store{config: config, audits: map[*Audit]struct{}{}, evictionStarts: map[byte]uint64{}}
-	if err := store.createDirectories(); err != nil {
+	store.disks.Store(&map[uint32]*disk{})
+	directory := config.Directory
+	if slices.Contains(config.Disks, directory) {
+		directory = store.getSegmentDirectory(directory)
+	}
+	if err := createDirectories(config.FileSystem, directory); err != nil {
 		return nil, fmt.Errorf("create extent store %q: %w", config.Directory, err)
 	}
+	store.indexDevice = store.getDevice(config.Directory)
 	options := &pebble.Options{
 		FS:                 config.FileSystem,
 		CacheSize:          indexCacheBytes,
@@ -118,37 +148,28 @@ func Open(config Config) (*Store, error) {
 	}
 	if err := store.recoverState(); err != nil {
 		store.stopVerification()
-		return nil, errors.Join(fmt.Errorf("recover extent store %q: %w", config.Directory, diskio.MarkDamage(err)), store.index.Close())
+		return nil, errors.Join(fmt.Errorf("recover extent store %q: %w", config.Directory, diskio.MarkDamage(err)), store.closeDisks(), store.index.Close())
 	}
-	store.lanes = newLaneSet(store)
 	return store, nil
 }
 
 // Close seals the open segments and closes the index.
 func (store *Store) Close() error {
 	store.stopVerification()
-	return errors.Join(store.lanes.sealAll(), store.SyncIndex(), store.index.Close())
+	return errors.Join(store.closeDisks(), store.SyncIndex(), store.index.Close())
+}
+
+func (store *Store) closeDisks() (err error) {
+	for _, slot := range store.slots {
+		if disk := slot.disk.Load(); disk != nil {
+			err = errors.Join(err, store.closeDisk(disk))
+		}
+	}
+	return err
 }
 
 // GetState returns the store's counters. The caller must not modify them.
 func (store *Store) GetState() *pb.ExtentStoreState { return store.state.Load() }
-
-func (store *Store) createDirectories() error {
-	fileSystem, directory := store.config.FileSystem, store.config.Directory
-	if err := fileSystem.MkdirAll(store.getSegmentDirectory(), 0o700); err != nil {
-		return err
-	}
-	for ; ; directory = fileSystem.PathDir(directory) {
-		err := syncDirectory(fileSystem, directory)
-		// An unreadable ancestor was not created by this process.
-		if errors.Is(err, fs.ErrPermission) {
-			return nil
-		}
-		if err != nil || directory == fileSystem.PathDir(directory) {
-			return err
-		}
-	}
-}
 
 func (store *Store) recoverState() error {
 	state := &pb.ExtentStoreState{}
@@ -164,10 +185,12 @@ func (store *Store) recoverState() error {
 	if err := store.startIncarnation(); err != nil {
 		return err
 	}
-	if err := store.reopenReturnedSegments(); err != nil {
+	diskRows := &pb.ExtentDisks{}
+	if _, err := rows.Get(store.index, []byte{prefixDisks}, diskRows); err != nil {
 		return err
 	}
-	if err := store.replayOpenSegments(); err != nil {
+	store.diskRows.Store(diskRows)
+	if err := store.attachDisks(); err != nil {
 		return err
 	}
 	if isCounted {

@@ -206,7 +206,7 @@ func requireEmptyAfterFree(t *testing.T, store *Store, disk vfs.FS) {
 		requireError(t, freeExtent(store, sequence), nil)
 	}
 	requireError(t, store.Reclaim(), nil)
-	segments, err := disk.List(store.getSegmentDirectory())
+	segments, err := disk.List(store.getSegmentDirectory(store.config.Directory))
 	if state := store.GetState(); err != nil || len(segments) > 0 || state.ReplicaCount|state.ReplicaBytes|state.DemotedBytes != 0 {
 		t.Fatalf("an empty store has segments %v and state %v; error %v", segments, state, err)
 	}
@@ -378,12 +378,12 @@ func TestReclaimPunchesHoles(t *testing.T) {
 	for sequence := range uint64(40) {
 		requireError(t, putExtent(store, sequence), nil)
 	}
-	before, replicaBytes := getAllocatedBytes(t, store.getSegmentDirectory()), store.GetState().ReplicaBytes
+	before, replicaBytes := getAllocatedBytes(t, store.getSegmentDirectory(store.config.Directory)), store.GetState().ReplicaBytes
 	for sequence := uint64(0); sequence < 40; sequence += 2 {
 		requireError(t, freeExtent(store, sequence), nil)
 	}
 	requireError(t, store.Reclaim(), nil)
-	reclaimed, freed := before-getAllocatedBytes(t, store.getSegmentDirectory()), replicaBytes-store.GetState().ReplicaBytes
+	reclaimed, freed := before-getAllocatedBytes(t, store.getSegmentDirectory(store.config.Directory)), replicaBytes-store.GetState().ReplicaBytes
 	if reclaimed < freed*9/10 {
 		t.Errorf("reclaimed %d of %d freed bytes", reclaimed, freed)
 	}

@@ -125,6 +125,9 @@ func (store *Store) stopVerification() {
 func (store *Store) findShortSegments(expectedLengths map[uint64]int64) map[uint64]int64 {
 	shortLengths := map[uint64]int64{}
 	for segment, expectedLength := range expectedLengths {
+		if disk := store.getDisk(getDiskNumber(segment)); disk == nil || disk.getFailure() != nil {
+			continue
+		}
 		// Any other error is no proof of a loss.
 		if info, err := store.config.FileSystem.Stat(store.getSegmentPath(segment)); errors.Is(err, fs.ErrNotExist) {
 			shortLengths[segment] = 0
