@@ -38,6 +38,19 @@ The usual p99 varies fourfold on this machine, so the ratios are rough. Not meas
 so that includes much sampling noise; the planner's figures are 1.53 and 1.27. At 1.72 and 107 MB/s per destination, the busiest destination of 37 TB would need 4.2 hours under constant load; at the planner's 1.27, 3.1 hours.
 Without pauses, at 200 MB/s, both are below 2.4 hours. The last 2% took 6 s of 16, with all 40 nodes on 3 cores; the cause was not found.
 
+### The limit of the pauses was not reached on slow disks
+
+The figures above assumed that a copy takes 15 ms. With one extent in flight, its latency sets the rate, whatever the pauses. The real scheduler, with a capacity of 37 TB, constant demand, and copies of 3 MB that sleep, in MB/s:
+
+| Latency of a copy | 15 ms | 50 ms | 100 ms | Busiest destination of 37 TB at 100 ms |
+|---|---|---|---|---|
+| Before | 104 | 59 | 29 | 11.6 h; 32 h with three racks |
+| **Bytes in flight for the minimum rate at 100 ms, and 80 hours instead of 96** | 128 | 124 | 119 | 2.8 h at the planner's 1.27 times the mean, 3.8 h at the measured 1.72 |
+| **The same with three racks, and 38 hours** | 269 | 269 | 268 | 3.4 h at 3.48 times the mean |
+
+With three racks no planner can do better than about 3.25 times the mean per destination, because 12 nodes receive; the busiest source sends 1.6 to 1.74 times the mean. So those nodes copy faster: 22 MB/s per disk of 12.
+Nodes below 6 TB, or 2.9 TB with three racks, keep 2 MiB in flight. The p99 of saves at these rates was not measured, for lack of such a node.
+
 ## Progress
 
 Groups are equally large on average, so `status` multiplies the missing replicas by the mean size of a group, and needs no counter per group. The site map keeps the peak of missing replicas as the total.

@@ -16,17 +16,21 @@ import (
 )
 
 const (
-	// busyRebuildBytes replaces maxRepairBytes while the node serves users.
+	// busyRebuildBytes replaces maxRepairBytes while the node serves users, unless its minimum rate needs more at a latency of
+	// slowCopyDuration. That is the time in which loaded hard disks read and write an extent.
 	busyRebuildBytes = 2 << 20
-	// rebuildPauseFactor times the time for which copies have filled busyRebuildBytes is then left to the users.
+	slowCopyDuration = 100 * time.Millisecond
+	// rebuildPauseFactor times the time for which copies have filled that limit is then left to the users.
 	rebuildPauseFactor = 7
 	// maxRebuildPause limits the pause after a copy that has waited for a silent source.
 	maxRebuildPause = time.Second
 	// demandTimeout is how long after its last request a node counts as serving users.
 	demandTimeout = 2 * time.Second
 	// fillPeriod limits the pauses: a node may always copy fast enough to receive its capacity in that time.
-	// The 39 other nodes of a site of 40 then rebuild a full one in 2.5 hours, and the busiest of them needs a quarter more.
-	fillPeriod = 96 * time.Hour
+	// The 39 other nodes of a site of 40 then rebuild a full one in 2 hours, and the busiest of them needs up to three quarters more.
+	fillPeriod = 80 * time.Hour
+	// threeRackFillPeriod replaces it where only the failed node's rack can receive. Its 12 other nodes then need 3.2 hours.
+	threeRackFillPeriod = 38 * time.Hour
 )
 
 // RebuildConfig tells a Service how urgent its copies of whole extent groups are. Each function must be cheap.
@@ -35,6 +39,8 @@ type RebuildConfig struct {
 	CountMissingReplicas func(group uint32) int
 	// IsNodeInactive reports whether the site map has a node as dead or draining.
 	IsNodeInactive func(node uint32) bool
+	// HasThreeRacks reports whether each rack of the site has one replica of everything.
+	HasThreeRacks func() bool
 	// GetRequestCount returns a counter of the metadata requests that the node has received from users.
 	GetRequestCount func() uint64
 }
@@ -169,10 +175,24 @@ func (scheduler *rebuildScheduler) finishCopy(group uint32, weight, copiedBytes 
 	})
 }
 
+// getMinRate returns the bytes per second that the pauses must allow.
+func (scheduler *rebuildScheduler) getMinRate() float64 {
+	period := fillPeriod
+	if scheduler.config.HasThreeRacks() {
+		period = threeRackFillPeriod
+	}
+	return float64(max(1, scheduler.getCapacityBytes())) / period.Seconds()
+}
+
+// getBusyLimit returns the bytes in flight while the node serves users.
+func (scheduler *rebuildScheduler) getBusyLimit() int64 {
+	return min(max(busyRebuildBytes, int64(scheduler.getMinRate()*slowCopyDuration.Seconds())), maxRepairBytes)
+}
+
 // computePause returns the pause for a copy of weight bytes. Concurrent copies share their duration.
 func (scheduler *rebuildScheduler) computePause(weight int64, duration time.Duration) time.Duration {
-	ownSeconds := duration.Seconds() * min(1, float64(weight)/busyRebuildBytes)
-	allowedSeconds := fillPeriod.Seconds() * float64(weight) / float64(max(1, scheduler.getCapacityBytes()))
+	ownSeconds := duration.Seconds() * min(1, float64(weight)/float64(scheduler.getBusyLimit()))
+	allowedSeconds := float64(weight) / scheduler.getMinRate()
 	return time.Duration(max(0, min(rebuildPauseFactor*ownSeconds, allowedSeconds-ownSeconds, maxRebuildPause.Seconds())) * float64(time.Second))
 }
 
@@ -198,7 +218,7 @@ func (scheduler *rebuildScheduler) modifyState(change func()) {
 		next := slices.MaxFunc(scheduler.waiters, func(left, right *rebuildWaiter) int { return left.missingReplicaCount - right.missingReplicaCount })
 		maxBytes := int64(maxRepairBytes)
 		if scheduler.isBusyLocked() {
-			maxBytes = busyRebuildBytes
+			maxBytes = scheduler.getBusyLimit()
 		}
 		if scheduler.runningBytes > 0 && scheduler.runningBytes+next.weight > maxBytes {
 			return

@@ -13,6 +13,7 @@ import (
 
 // idleRebuildConfig makes each group lack as many replicas as its number.
 var idleRebuildConfig = RebuildConfig{
+	HasThreeRacks:        func() bool { return false },
 	IsNodeInactive:       func(uint32) bool { return false },
 	CountMissingReplicas: func(group uint32) int { return int(group) }, GetRequestCount: func() uint64 { return 0 },
 }
@@ -82,5 +83,18 @@ func TestFortyNodesRebuildAFullOneInFourHoursDespitePauses(t *testing.T) {
 	cycle := duration + newTestScheduler(capacityBytes).computePause(length, duration)
 	if total := time.Duration(capacityBytes / 39 / length * float64(cycle)); cycle == duration || total > 4*time.Hour {
 		t.Errorf("a copy of %v takes %v with its pause, and a node's share %v, expected a pause and at most 4 hours", duration, cycle, total)
+	}
+}
+
+// The ratios are those of the busiest destination to the mean of 39 nodes, as measured with four racks and as planned with three.
+func TestBusiestDestinationNeedsUnderFourHoursOnSlowDisks(t *testing.T) {
+	const capacityBytes, length = 37e12, 3e6
+	for hasThreeRacks, ratio := range map[bool]float64{false: 1.72, true: 3.5} {
+		scheduler := newTestScheduler(capacityBytes)
+		scheduler.config.HasThreeRacks = func() bool { return hasThreeRacks }
+		cycle := slowCopyDuration/time.Duration(max(1, scheduler.getBusyLimit()/length)) + scheduler.computePause(length, slowCopyDuration)
+		if total := time.Duration(ratio * capacityBytes / 39 / length * float64(cycle)); total > 4*time.Hour {
+			t.Errorf("with hasThreeRacks = %v the busiest destination needs %v, expected at most 4 hours", hasThreeRacks, total)
+		}
 	}
 }

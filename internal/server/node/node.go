@@ -261,6 +261,7 @@ func (node *Node) openExtents(config *Config) (err error) {
 		LAN:    node.lan, Gateway: node.gateway, Auditor: node.auditor.auditClaims, IsCaughtUp: node.learners.isCaughtUp,
 		Rebuild: extent.RebuildConfig{
 			CountMissingReplicas: node.learners.countMissingReplicas, IsNodeInactive: node.learners.isNodeInactive, GetRequestCount: node.router.requestCount.Load,
+			HasThreeRacks: func() bool { return sitemap.HasThreeRacks(node.watcher.GetMap()) },
 		},
 		Intervals:     extent.Intervals{Scrub: config.Cluster.GetScrubPause()},
 		CapacityBytes: config.CapacityBytes, CacheBytes: config.CacheBytes, Logger: node.logger, OnFatalError: node.reportFailure,

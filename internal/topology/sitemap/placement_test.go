@@ -234,3 +234,12 @@ func TestRackThatHasNotReportedDoesNotLimitTheCapacity(t *testing.T) {
 		t.Errorf("got %d bytes, expected a third of the 1200 of the other racks", actual)
 	}
 }
+
+func TestRebuildInThreeRacksUsesAllPossibleNodes(t *testing.T) {
+	t.Parallel()
+	model := newSiteModel(t, buildRackMap(40, 3, 256))
+	model.runToEnd()
+	if result := model.measureRebuild(40); !HasThreeRacks(model.siteMap) || result.maxSentRatio > 2 || result.maxReceivedRatio > 3.5 {
+		t.Errorf("the rebuild is %+v, expected at most twice the mean from any source, and 3.5 times to any destination", result)
+	}
+}

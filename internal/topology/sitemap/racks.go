@@ -26,6 +26,12 @@ func NewRackTable(siteMap *pb.SiteMap) RackTable {
 	return table
 }
 
+// HasThreeRacks reports whether the site has spare nodes, but only as many failure domains as replicas. A failed node's
+// replicas can then be rebuilt only in its own rack.
+func HasThreeRacks(siteMap *pb.SiteMap) bool {
+	return len(siteMap.GetNodes()) > ReplicaCount && NewRackTable(siteMap).domainCount == ReplicaCount
+}
+
 // FindViolation returns a rack and its voters of set, if those are several although the site has a failure domain without any.
 // Otherwise the rack is empty.
 func (table RackTable) FindViolation(set *pb.ReplicaSet) (rack string, nodes []uint32) {

@@ -104,7 +104,7 @@ func (store *Store) updateDiskRows(change func(*indexUpdate, map[uint32]*pb.Exte
 func (store *Store) setProblem(slot *diskSlot, problem error) {
 	previous := slot.problem.Swap(&problem)
 	if problem != nil && (previous == nil || fmt.Sprint(*previous) != problem.Error()) {
-		store.config.Logger.Warn("a disk is offline", "directory", slot.directory, "cause", problem)
+		store.config.Logger.Warn("a disk is offline", "directory", slot.directory, "cause", problem.Error())
 	}
 }
 

@@ -2,17 +2,14 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // A segment's ID is the number of its disk, followed by diskNumberShift bits of ExtentStoreState.last_segment.
@@ -92,7 +89,7 @@ func (store *Store) failDisk(disk *disk, cause error) {
 	if disk.failure.CompareAndSwap(nil, &cause) {
 		disk.isOnline.Store(false)
 		store.offlineCount.Add(1)
-		store.config.Logger.Error("a disk has failed; the node copies its replicas from the other nodes", "directory", disk.directory, "error", cause)
+		store.config.Logger.Error("a disk has failed; the node copies its replicas from the other nodes", "directory", disk.directory, "error", cause.Error())
 	}
 }
 
@@ -116,43 +113,10 @@ func isResourceError(err error) bool {
 	return slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}, errno)
 }
 
-// selectDisk returns the less busy of two online disks that are drawn in proportion to their unused space. So all disks fill at the same time,
-// and a slow or new one does not get most puts.
-func (store *Store) selectDisk(length int64) (*disk, error) {
-	var disks []*disk
-	for _, slot := range store.slots {
-		if disk := slot.disk.Load(); disk != nil && disk.isOnline.Load() {
-			disks = append(disks, disk)
-		}
-	}
-	if len(disks) == 0 {
-		return nil, fmt.Errorf("%w: none of the disks %q is online", extentrpc.ErrNoSpace, store.config.Disks)
-	}
-	if len(disks) == 1 {
-		return disks[0], nil
-	}
-	// A disk without space has weight 1, and is used only if all are. The caller has checked the total.
-	weightSums, totalWeight := make([]int64, len(disks)), int64(0)
-	for index, disk := range disks {
-		space, _ := store.MeasureFileSystem(disk.directory) // After an error the space is 0.
-		totalWeight += max(1, space.UnusedBytes-length)
-		weightSums[index] = totalWeight
-	}
-	drawDisk := func() *disk {
-		index, _ := slices.BinarySearch(weightSums, 1+rand.Int64N(totalWeight))
-		return disks[index]
-	}
-	first, second := drawDisk(), drawDisk()
-	if second.putCount.Load() < first.putCount.Load() {
-		return second, nil
-	}
-	return first, nil
-}
-
 // putRecord repeats the put on another disk if its own fails.
 func (store *Store) putRecord(claim *pb.ExtentClaim, run block.Run, options PutOptions) error {
 	for {
-		disk, err := store.selectDisk(int64(len(run.Data)))
+		disk, err := store.selectDisk(block.GetID(claim.Extent), int64(len(run.Data)))
 		if err != nil {
 			return err
 		}
