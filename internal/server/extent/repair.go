@@ -142,6 +142,9 @@ func (service *Service) repairQueuedReplicas(ctx context.Context) (firstErr erro
 		if err != nil || len(claims) == 0 {
 			return cmp.Or(err, firstErr)
 		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		if _, err := service.auditReplicas(ctx, claims); err != nil {
 			return err
 		}

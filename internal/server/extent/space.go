@@ -35,7 +35,7 @@ type spaceManager struct {
 	cacheLimitBytes, cacheSpaceBytes atomic.Int64
 	// spareBytes is the space for the Raft log and the databases.
 	spareBytes atomic.Int64
-	// sharesIndexDisk is diskUsage.hasIndex.
+	// sharesIndexDisk is diskUsage.HasIndex.
 	sharesIndexDisk atomic.Bool
 
 	// writeMutex is held for reading by each admitted write. It is locked before evictionMutex.
@@ -53,18 +53,16 @@ func newSpaceManager(config ServiceConfig, replicas *store.Store, blocks *cache.
 
 // diskUsage is one measurement of the online disks.
 type diskUsage struct {
-	store.Space
-	// hasIndex means that the index and the cache share a file system with a disk.
-	hasIndex bool
-	// evictableBytes are the demoted replicas, and with hasIndex the cached blocks.
+	store.DiskSpace
+	// evictableBytes are the demoted replicas, and with HasIndex the cached blocks.
 	replicaBytes, evictableBytes int64
 }
 
 // getUsage limits Space by the configured capacity.
 func (space *spaceManager) getUsage() (usage diskUsage, err error) {
-	usage.Space, usage.hasIndex, err = space.store.MeasureDisks()
+	usage.DiskSpace, err = space.store.MeasureDisks()
 	usage.replicaBytes, usage.evictableBytes = space.store.GetOnlineBytes(), space.store.GetState().DemotedBytes
-	if usage.hasIndex {
+	if usage.HasIndex {
 		usage.evictableBytes = space.cache.GetByteCount()
 	}
 	usage.CapacityBytes = min(cmp.Or(space.maxCapacityBytes, usage.CapacityBytes), usage.CapacityBytes)
@@ -217,16 +215,16 @@ func (space *spaceManager) measureSpace() error {
 	availableBytes := max(0, usage.UnusedBytes+usage.evictableBytes)
 	indexBytes := indexSpace.UnusedBytes + space.cache.GetByteCount()
 	spareBytes, cacheLimitBytes := min(availableBytes, indexBytes), cmp.Or(space.maxCacheBytes, usage.CapacityBytes/10)
-	if !usage.hasIndex {
-		// The demoted replicas are on the disks. The cache leaves half of the space to the Raft log, the state and the index.
-		indexBytes -= usage.evictableBytes
+	if !usage.HasIndex || usage.FileSystemCount > 1 {
+		// Only a lack of space on all disks evicts, so the cache leaves half of this one to the Raft log, the state and the index.
+		indexBytes -= space.store.GetState().DemotedBytes
 		spareBytes, cacheLimitBytes = indexBytes, min(cacheLimitBytes, max(0, indexBytes/2))
 	}
 	// Each put needs the index, so the disks are of no use without space for that. A disk that it shares fills up to the whole reserve.
-	if indexBytes < -indexSpace.ReserveBytes/2 || !usage.hasIndex && indexBytes < 0 {
+	if indexBytes < -indexSpace.ReserveBytes/2 || !usage.HasIndex && indexBytes < 0 {
 		availableBytes = 0
 	}
-	space.sharesIndexDisk.Store(usage.hasIndex)
+	space.sharesIndexDisk.Store(usage.HasIndex)
 	space.availableBytes.Store(availableBytes)
 	space.usableBytes.Store(min(usage.CapacityBytes, usage.replicaBytes+usage.evictableBytes+max(0, usage.UnusedBytes)))
 	space.cacheLimitBytes.Store(cacheLimitBytes)

@@ -30,9 +30,18 @@ func (store *Store) MeasureFileSystem(directory string) (Space, error) {
 	return Space{CapacityBytes: max(0, totalBytes-reserveBytes), UnusedBytes: int64(usage.AvailBytes) - reserveBytes, ReserveBytes: reserveBytes}, nil
 }
 
-// MeasureDisks returns the space of the disks that take new replicas, and whether the index shares a file system with one. Each file
-// system counts once. One that lacks its reserve takes nothing from the others.
-func (store *Store) MeasureDisks() (total Space, hasIndex bool, err error) {
+// DiskSpace describes the disks that take new replicas.
+type DiskSpace struct {
+	// Space counts each file system once. One that lacks its reserve takes nothing from the others.
+	Space
+	FileSystemCount int
+	// HasIndex means that one of those file systems has the index.
+	HasIndex bool
+}
+
+// MeasureDisks returns the current DiskSpace.
+func (store *Store) MeasureDisks() (_ DiskSpace, err error) {
+	var total Space
 	var devices []uint64
 	for _, slot := range store.slots {
 		disk := slot.disk.Load()
@@ -50,7 +59,7 @@ func (store *Store) MeasureDisks() (total Space, hasIndex bool, err error) {
 		total = Space{total.CapacityBytes + space.CapacityBytes, total.UnusedBytes + space.UnusedBytes, total.ReserveBytes + space.ReserveBytes}
 		devices = append(devices, disk.device)
 	}
-	return total, slices.Contains(devices, store.indexDevice), err
+	return DiskSpace{total, len(devices), slices.Contains(devices, store.indexDevice)}, err
 }
 
 // getDevice returns the ID of the file system of path, or 0 if that is unknown.
