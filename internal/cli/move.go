@@ -15,7 +15,10 @@ func newMoveCommand() *cobra.Command {
 and may later follow their use again; "roamfs hold" prevents that. Held files move too, and then
 stay at the destination until the next "roamfs hold". You must own each file and directory, or be
 able to write it. Sealed trees stay where they are, and the result counts those that SITE does
-not own or does not store completely.`,
+not own or does not store completely.
+
+Without --wait, the command returns once the owners have stored the move. They finish it also
+after cuts and restarts. "roamfs where -r PATH" shows what has not arrived, and why it failed.`,
 		Example: "  roamfs move /studio/shots/s010 --to tokyo --wait",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

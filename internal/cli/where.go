@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/control"
@@ -69,5 +70,13 @@ func writeDistribution(table io.Writer, distribution control.Distribution) {
 	fmt.Fprintln(table, "SITE\tFRAGMENTS\tDATA")
 	for _, site := range slices.Compact(sites) {
 		fmt.Fprintf(table, "%s\t%d\t%s\n", site, distribution.FragmentsBySite[site], humanize.IBytes(distribution.BytesBySite[site]))
+	}
+	for _, move := range distribution.UnfinishedMoves {
+		fragments := english.Plural(int(move.FragmentCount), "fragment", "")
+		if move.Failure == "" {
+			fmt.Fprintf(table, "still moving to %s: %s\n", move.To, fragments)
+		} else {
+			fmt.Fprintf(table, "failed to move to %s: %s: %s\n", move.To, fragments, move.Failure)
+		}
 	}
 }

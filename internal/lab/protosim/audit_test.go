@@ -181,6 +181,9 @@ func (sim *simulation) findGarbage() error {
 			if ids := group.view.ListGatherRequests(0, 1); len(ids) > 0 {
 				return fmt.Errorf("site %d has not returned %s", site.number, fragment.Format(ids[0]))
 			}
+			if ids := group.listActiveOrders(); len(ids) > 0 {
+				return fmt.Errorf("site %d has not carried out the move of %s", site.number, fragment.Format(ids[0]))
+			}
 			if ids := group.view.ListLoans(0, 1); len(ids) > 0 {
 				return fmt.Errorf("site %d keeps a backup of %s", site.number, fragment.Format(ids[0]))
 			}

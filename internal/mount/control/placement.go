@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +51,16 @@ type LastMove struct {
 type Distribution struct {
 	FragmentsBySite map[string]uint64 `json:"fragments_by_site"`
 	BytesBySite     map[string]uint64 `json:"bytes_by_site"`
+	// UnfinishedMoves has an element for each destination and failure of the moves that no command waits for.
+	UnfinishedMoves []UnfinishedMove `json:"unfinished_moves,omitempty"`
+}
+
+// UnfinishedMove counts the fragments that "roamfs move" has not brought to a site.
+type UnfinishedMove struct {
+	To            string `json:"to"`
+	FragmentCount uint64 `json:"fragments"`
+	// Failure is absent while their owners are still trying.
+	Failure string `json:"failure,omitempty"`
 }
 
 // MoveParameters are those of Move.
@@ -138,7 +150,15 @@ func (methods *placement) locateTree(ctx context.Context, call *Call, _ struct{}
 }
 
 func (methods *placement) nameDistribution(found volume.Distribution) Distribution {
-	return Distribution{FragmentsBySite: methods.names.GetConfig().NameSites(found.FragmentsBySite), BytesBySite: methods.names.GetConfig().NameSites(found.BytesBySite)}
+	config := methods.names.GetConfig()
+	named := Distribution{FragmentsBySite: config.NameSites(found.FragmentsBySite), BytesBySite: config.NameSites(found.BytesBySite)}
+	for order, count := range found.OrderCounts {
+		named.UnfinishedMoves = append(named.UnfinishedMoves, UnfinishedMove{config.GetSiteName(order.DestinationSite), count, order.Failure})
+	}
+	slices.SortFunc(named.UnfinishedMoves, func(a, b UnfinishedMove) int {
+		return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.Failure, b.Failure))
+	})
+	return named
 }
 
 func (methods *placement) moveTree(ctx context.Context, call *Call, parameters MoveParameters) (none struct{}, err error) {

@@ -27,15 +27,26 @@ type Location struct {
 // Distribution is where a subtree is owned.
 type Distribution struct {
 	FragmentsBySite, BytesBySite map[uint32]uint64
+	// OrderCounts counts the fragments that a move command has not brought to its destination.
+	OrderCounts map[OrderState]uint64
+}
+
+// OrderState is that of a move that no command waits for. Failure is empty while the owner is still trying.
+type OrderState struct {
+	DestinationSite uint32
+	Failure         string
 }
 
 func newDistribution() Distribution {
-	return Distribution{FragmentsBySite: map[uint32]uint64{}, BytesBySite: map[uint32]uint64{}}
+	return Distribution{FragmentsBySite: map[uint32]uint64{}, BytesBySite: map[uint32]uint64{}, OrderCounts: map[OrderState]uint64{}}
 }
 
 func (distribution Distribution) addFragment(grant *pb.Grant) {
 	distribution.FragmentsBySite[grant.OwnerSite]++
 	addStoredBytes(distribution.BytesBySite, grant)
+	if order := grant.MoveOrder; order != nil {
+		distribution.OrderCounts[OrderState{order.DestinationSite, order.Failure}]++
+	}
 }
 
 func (volume *Volume) addSealedNode(distribution Distribution, node *pb.Grant, seal *pb.Seal) {

@@ -32,7 +32,8 @@ const (
 	moveStallTimeout = time.Minute
 )
 
-// MoveTree hands subtree to site. With wait, it returns once site owns it and has pinned its paths.
+// MoveTree hands subtree to site. With wait, it returns once site owns it and has pinned its paths. Without, it
+// returns once the owners have stored the move, which they then finish by themselves.
 // It moves nothing unless subtree.Permit accepts all of it.
 // It fails with ENOSPC if site lacks the space and, with wait, with EBUSY if renames may have hidden a fragment.
 func (volume *Volume) MoveTree(ctx context.Context, subtree Subtree, site uint32, wait bool) error {

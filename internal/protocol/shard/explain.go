@@ -12,6 +12,9 @@ import (
 
 // explainPlacement returns why an owned fragment is staying or moving. It changes nothing.
 func (placer *placer) explainPlacement(inode *pb.Inode) string {
+	if order := placer.view.GetMoveOrder(inode.Id); order != nil && placer.moves[inode.Id] == nil {
+		return placer.explainOrder(inode, order)
+	}
 	switch attempt := placer.moves[inode.Id]; {
 	case attempt != nil:
 		return fmt.Sprintf("moving to %s: %s", placer.formatSites(attempt.channel.site), attempt.candidate.Reason)

@@ -76,6 +76,8 @@ type handoffManager struct {
 
 	// channels is indexed by site.
 	channels [fragment.MaxSite + 1]channel
+	// orders is used by move_orders.go.
+	orders orderSchedule
 }
 
 func newHandoffManager(
@@ -157,8 +159,12 @@ func (handoffs *handoffManager) cancelMoves(fragments []uint64, destination uint
 	}
 }
 
-// isContradicted reports whether a command has cancelled attempt, or a hold forbids it. Only a command moves a held fragment.
+// isContradicted reports whether a command has cancelled attempt or ordered another destination, or a hold forbids it.
+// Only a command moves a held fragment.
 func (handoffs *handoffManager) isContradicted(attempt *move) bool {
+	if state.IsOrderedElsewhere(handoffs.view.GetMoveOrder(attempt.candidate.Fragment), attempt.channel.site) {
+		return true
+	}
 	holdSite := handoffs.view.GetHeader(attempt.candidate.Fragment).GetHoldSite()
 	return attempt.isCancelled || holdSite != 0 && holdSite != attempt.channel.site && attempt.candidate.Reason != commandReason
 }

@@ -64,7 +64,7 @@ func (inspector *inspector) answerInspect(request *pb.Message) *pb.Reply {
 			break
 		}
 		if inode := inspector.view.GetHeader(id); inode != nil {
-			grant := &pb.Grant{Inode: inode, OwnerSite: inspector.config.Site}
+			grant := &pb.Grant{Inode: inode, OwnerSite: inspector.config.Site, MoveOrder: inspector.view.GetMoveOrder(id)}
 			switch {
 			case id == request.Fragment && scan.isCurrent(inode) && inode.OmittedSliceCount > 0:
 				grant.OmittedBytesBySite = scan.bytesBySite

@@ -194,7 +194,7 @@ func (leader *Leader) SetSites(sites []uint32) {
 
 // runMaintenance starts the periodic work. None of it blocks this task.
 func (leader *Leader) runMaintenance() {
-	var transactionLock, pinLock, orphanLock, gatherLock, loanLock, returnLock, compactionLock, copyLock, entryCopyLock task.Mutex
+	var transactionLock, pinLock, orphanLock, gatherLock, loanLock, returnLock, compactionLock, copyLock, entryCopyLock, orderLock task.Mutex
 	leader.scheduler.Sleep(leader.drawDuration(lease.RenewalInterval / 8))
 	for isFirst := true; ; isFirst = false {
 		leader.heartbeats.sendHeartbeats()
@@ -211,6 +211,7 @@ func (leader *Leader) runMaintenance() {
 		compactionLock.TryGo(leader.scheduler, leader.compactor.compactDueFiles)
 		copyLock.TryGo(leader.scheduler, leader.copies.completeCopies)
 		entryCopyLock.TryGo(leader.scheduler, leader.copier.collectCopies)
+		orderLock.TryGo(leader.scheduler, leader.handoffs.resumeOrders)
 		if isFirst { // The freezes and pending references of this term start their own tasks.
 			leader.drafts.resumeWatches()
 			leader.copies.startPendingCopies()

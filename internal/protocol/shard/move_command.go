@@ -4,6 +4,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -19,40 +20,44 @@ func (placer *placer) serveMove(request *pb.Message) *pb.Reply {
 	if failure := placer.resolver.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}
+	if failure := placer.checkMoveSpace(command); failure != nil {
+		return failure
+	}
+	isDurable := peer != nil && !command.Wait
+	placer.handoffs.replaceOrders(command, isDurable)
 	placer.handoffs.cancelMoves(command.Fragments, command.DestinationSite)
 	placer.waitForCancelledReleases(command.Fragments)
 	reply := &pb.Reply{Space: placer.peers.getSpace(command.DestinationSite)}
 	var candidates []*pb.ReleaseCandidate
 	var parents []uint64
-	var byteCount uint64
 	for _, id := range command.Fragments {
 		inode := placer.view.GetInode(id)
-		if inode == nil || command.Wait && (peer != nil || len(state.ListForeignExtents(inode.Slices, placer.config.Site)) > 0) {
-			reply.Fragments = append(reply.Fragments, id)
+		if inode != nil && fragment.IsSealed(id) && isDurable {
+			continue // It never moves.
 		}
-		if inode == nil {
+		// A fragment that has arrived since replaceOrders has no order.
+		if inode == nil || isDurable && placer.view.GetMoveOrder(id) == nil {
+			reply.Fragments = append(reply.Fragments, id)
 			continue
 		}
-		// A mount whose AcquireWrite was refused does not know of its lease, so it never releases it unasked.
-		if peer != nil && inode.Writer != nil && inode.Writer.Site != peer.site {
-			placer.handoffs.compactor.suggestRelease(id)
+		if command.Wait && (peer != nil || len(state.ListForeignExtents(inode.Slices, placer.config.Site)) > 0) {
+			reply.Fragments = append(reply.Fragments, id)
 		}
-		candidates = append(candidates, &pb.ReleaseCandidate{Fragment: id, Reason: commandReason})
-		if placer.moves[id] == nil {
-			byteCount += countMovedBytes(inode, command.DestinationSite)
-		}
+		candidates = append(candidates, placer.handoffs.makeCommandCandidate(inode, command.DestinationSite))
 		for _, link := range inode.Links {
 			parents = append(parents, link.Directory)
 		}
 	}
 	var failure *pb.Reply
-	if peer == nil {
+	switch {
+	case peer == nil:
 		failure = placer.waitForInstalledFragments(command, candidates, parents)
-	} else if failure = placer.peers.checkSpace(peer.site, byteCount); failure != nil {
-		return failure
-	} else if moves := placer.handoffs.startMoves(peer, candidates); command.Wait {
+	case isDurable:
+		placer.handoffs.startOrderedMoves(command.DestinationSite, candidates)
+	default:
 		// The caller asks again, and the destination then confirms its pins and extents.
-		if failure = placer.handoffs.waitForMoves(moves); placer.view.IsOwned(request.Fragment) {
+		failure = placer.handoffs.waitForMoves(placer.handoffs.startMoves(placer.peers.getPeer(peer.site), candidates))
+		if placer.view.IsOwned(request.Fragment) {
 			placer.scheduler.Sleep(moveRetryDelay)
 		}
 	}
@@ -60,6 +65,33 @@ func (placer *placer) serveMove(request *pb.Message) *pb.Reply {
 		return failure
 	}
 	return reply
+}
+
+// checkMoveSpace fails if the destination of command is another site, and lacks the space for what is not yet moving there.
+func (placer *placer) checkMoveSpace(command *pb.Move) (failure *pb.Reply) {
+	if command.DestinationSite == placer.config.Site {
+		return nil
+	}
+	var byteCount uint64
+	for _, id := range command.Fragments {
+		attempt := placer.moves[id]
+		if attempt != nil && attempt.channel.site == command.DestinationSite {
+			continue
+		}
+		if inode := placer.view.GetInode(id); inode != nil {
+			byteCount += countMovedBytes(inode, command.DestinationSite)
+		}
+	}
+	return placer.peers.checkSpace(command.DestinationSite, byteCount)
+}
+
+// makeCommandCandidate returns the candidate for the move of inode to destination, and asks for a write lease that blocks it.
+// A mount whose AcquireWrite was refused does not know of its lease, so it never releases it unasked.
+func (handoffs *handoffManager) makeCommandCandidate(inode *pb.Inode, destination uint32) *pb.ReleaseCandidate {
+	if destination != handoffs.config.Site && inode.Writer != nil && inode.Writer.Site != destination {
+		handoffs.compactor.suggestRelease(inode.Id)
+	}
+	return &pb.ReleaseCandidate{Fragment: inode.Id, Reason: commandReason}
 }
 
 // waitForCancelledReleases returns once it is known which of fragments have left although their moves were cancelled.

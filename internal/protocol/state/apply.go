@@ -76,6 +76,8 @@ func ApplyInProgram(latest format.Version, site, shard uint32, store kv.Store, i
 		result = state.applyRelease(kind.Release)
 	case *pb.Command_Install:
 		result = state.applyInstall(kind.Install)
+	case *pb.Command_SetMoveOrders:
+		result = state.setMoveOrders(kind.SetMoveOrders)
 	case *pb.Command_StoreEntries:
 		result = state.storeEntries(kind.StoreEntries)
 	case *pb.Command_DiscardEntryCopy:

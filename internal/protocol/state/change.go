@@ -212,6 +212,7 @@ func (edit *change) purgeOrphan(inode *changedInode) {
 	edit.addWrite(func() {
 		state := edit.state
 		state.store.Delete(makeKey(tableOrphan, inode.Id))
+		state.deleteMoveOrder(inode.Id)
 		if inode.Seal != nil {
 			state.store.Delete(makeKey(tableIncompleteCopy, inode.Id))
 		}

@@ -36,6 +36,10 @@ func (state *machine) applyRelease(command *pb.Release) *Result {
 		if inode == nil || inode.Epoch != candidate.Epoch || !IsMovable(inode, state.GetIntents(inode.Id), destination, candidate.SilentMounts...) {
 			continue
 		}
+		order := state.GetMoveOrder(inode.Id)
+		if IsOrderedElsewhere(order, destination) {
+			continue
+		}
 		if delta := candidate.EntryDelta; delta != nil && delta.DataVersion != inode.DataVersion {
 			continue
 		}
@@ -46,6 +50,9 @@ func (state *machine) applyRelease(command *pb.Release) *Result {
 			continue // The file was written after its extents were staged.
 		}
 		edit.storeSlices(inode)
+		if order != nil {
+			state.store.Delete(makeKey(tableMoveOrder, inode.Id))
+		}
 		inode.LastMove = state.buildMoveRecord(inode, candidate, command.TimeNs)
 		rows := state.releaseFragment(inode, destination, candidate.EntryDelta)
 		if candidate.StartsLoan {

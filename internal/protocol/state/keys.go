@@ -15,6 +15,7 @@ const (
 	tableChildLink      = 'l' // directory, name, 0, child -> file type: links of owned and pinned fragments
 	tableCounter        = 'm' // counter, site -> value
 	tableIntent         = 'n' // fragment -> IntentList
+	tableMoveOrder      = 'O' // fragment -> MoveOrder
 	tableOutbox         = 'o' // destination site, sequence -> Transfer
 	tablePointer        = 'p' // fragment -> Pointer
 	tableHolderRegistry = 'r' // site, mount

@@ -1646,8 +1646,10 @@ type Grant struct {
 	PageLength      uint32 `protobuf:"varint,121,opt,name=page_length,json=pageLength,proto3" json:"page_length,omitempty"`
 	// omitted_bytes_by_site answers Inspect.sums_slices. Its index is the site of the extents.
 	OmittedBytesBySite []uint64 `protobuf:"varint,130,rep,packed,name=omitted_bytes_by_site,json=omittedBytesBySite,proto3" json:"omitted_bytes_by_site,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// move_order, in the reply to Inspect, is the fragment's unfinished or failed one.
+	MoveOrder     *MoveOrder `protobuf:"bytes,122,opt,name=move_order,json=moveOrder,proto3" json:"move_order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -1802,6 +1804,13 @@ func (x *Grant) GetPageLength() uint32 {
 func (x *Grant) GetOmittedBytesBySite() []uint64 {
 	if x != nil {
 		return x.OmittedBytesBySite
+	}
+	return nil
+}
+
+func (x *Grant) GetMoveOrder() *MoveOrder {
+	if x != nil {
+		return x.MoveOrder
 	}
 	return nil
 }
@@ -3975,7 +3984,8 @@ type Move struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Fragments       []uint64               `protobuf:"fixed64,1,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
 	DestinationSite uint32                 `protobuf:"varint,2,opt,name=destination_site,json=destinationSite,proto3" json:"destination_site,omitempty"`
-	// wait delays the reply until the handoffs have finished or were cancelled.
+	// wait delays the reply until the handoffs have finished or were cancelled. Without it, the owner
+	// stores a MoveOrder for each fragment before it replies.
 	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4032,6 +4042,68 @@ func (x *Move) GetWait() bool {
 	return false
 }
 
+// MoveOrder is the owner's durable record of a Move that no command waits for. It ends with the fragment's release.
+type MoveOrder struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	DestinationSite uint32                 `protobuf:"varint,1,opt,name=destination_site,json=destinationSite,proto3" json:"destination_site,omitempty"`
+	TimeNs          int64                  `protobuf:"fixed64,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// failure, if not empty, is why the owner has given up.
+	Failure       string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveOrder) Reset() {
+	*x = MoveOrder{}
+	mi := &file_message_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveOrder) ProtoMessage() {}
+
+func (x *MoveOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveOrder.ProtoReflect.Descriptor instead.
+func (*MoveOrder) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *MoveOrder) GetDestinationSite() uint32 {
+	if x != nil {
+		return x.DestinationSite
+	}
+	return 0
+}
+
+func (x *MoveOrder) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *MoveOrder) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 // CheckLoans goes from a lender to the borrower. Reply.fragments has those of fragments that will not return as a loan.
 type CheckLoans struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4042,7 +4114,7 @@ type CheckLoans struct {
 
 func (x *CheckLoans) Reset() {
 	*x = CheckLoans{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4054,7 +4126,7 @@ func (x *CheckLoans) String() string {
 func (*CheckLoans) ProtoMessage() {}
 
 func (x *CheckLoans) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4067,7 +4139,7 @@ func (x *CheckLoans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoans.ProtoReflect.Descriptor instead.
 func (*CheckLoans) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CheckLoans) GetFragments() []uint64 {
@@ -4089,7 +4161,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4173,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4186,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -4143,7 +4215,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4155,7 +4227,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4168,7 +4240,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -4207,7 +4279,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4219,7 +4291,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4232,7 +4304,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -4292,7 +4364,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4376,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4389,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -4366,7 +4438,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4378,7 +4450,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4391,7 +4463,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -4418,7 +4490,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4430,7 +4502,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4443,7 +4515,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -4463,7 +4535,7 @@ type CopyEntries struct {
 
 func (x *CopyEntries) Reset() {
 	*x = CopyEntries{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4475,7 +4547,7 @@ func (x *CopyEntries) String() string {
 func (*CopyEntries) ProtoMessage() {}
 
 func (x *CopyEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4488,7 +4560,7 @@ func (x *CopyEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyEntries.ProtoReflect.Descriptor instead.
 func (*CopyEntries) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CopyEntries) GetBatches() []*EntryBatch {
@@ -4510,7 +4582,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4594,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4607,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{41}
+	return file_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EntryBatch) GetCopy() *EntryCopy {
@@ -4571,7 +4643,7 @@ type EntryCopy struct {
 
 func (x *EntryCopy) Reset() {
 	*x = EntryCopy{}
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4655,7 @@ func (x *EntryCopy) String() string {
 func (*EntryCopy) ProtoMessage() {}
 
 func (x *EntryCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4668,7 @@ func (x *EntryCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryCopy.ProtoReflect.Descriptor instead.
 func (*EntryCopy) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{42}
+	return file_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EntryCopy) GetDirectory() uint64 {
@@ -4655,7 +4727,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4667,7 +4739,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4680,7 +4752,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{43}
+	return file_message_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -4715,7 +4787,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4727,7 +4799,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4740,7 +4812,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{44}
+	return file_message_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -4760,7 +4832,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4772,7 +4844,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4785,7 +4857,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{45}
+	return file_message_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Row) GetKey() []byte {
@@ -4811,7 +4883,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[46]
+	mi := &file_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4823,7 +4895,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[46]
+	mi := &file_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4836,7 +4908,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{46}
+	return file_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -4861,7 +4933,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[47]
+	mi := &file_message_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4873,7 +4945,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[47]
+	mi := &file_message_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4886,7 +4958,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{47}
+	return file_message_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -4930,7 +5002,7 @@ type EnsurePathPinned struct {
 
 func (x *EnsurePathPinned) Reset() {
 	*x = EnsurePathPinned{}
-	mi := &file_message_proto_msgTypes[48]
+	mi := &file_message_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4942,7 +5014,7 @@ func (x *EnsurePathPinned) String() string {
 func (*EnsurePathPinned) ProtoMessage() {}
 
 func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[48]
+	mi := &file_message_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4955,7 +5027,7 @@ func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsurePathPinned.ProtoReflect.Descriptor instead.
 func (*EnsurePathPinned) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{48}
+	return file_message_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EnsurePathPinned) GetDirectory() uint64 {
@@ -4987,7 +5059,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[49]
+	mi := &file_message_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4999,7 +5071,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[49]
+	mi := &file_message_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5012,7 +5084,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{49}
+	return file_message_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -5046,7 +5118,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[50]
+	mi := &file_message_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5058,7 +5130,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[50]
+	mi := &file_message_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5071,7 +5143,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{50}
+	return file_message_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -5222,7 +5294,7 @@ const file_message_proto_rawDesc = "" +
 	"\x0fmay_omit_slices\x18\x84\x01 \x01(\bR\rmayOmitSlices\x12*\n" +
 	"\x10requests_release\x18\x85\x01 \x01(\bR\x0frequestsReleaseJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xb2\x05\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xe4\x05\n" +
 	"\x05Grant\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1d\n" +
@@ -5248,7 +5320,9 @@ const file_message_proto_rawDesc = "" +
 	"\x11paged_entry_count\x18x \x01(\rR\x0fpagedEntryCount\x12\x1f\n" +
 	"\vpage_length\x18y \x01(\rR\n" +
 	"pageLength\x122\n" +
-	"\x15omitted_bytes_by_site\x18\x82\x01 \x03(\x04R\x12omittedBytesBySiteB\x11\n" +
+	"\x15omitted_bytes_by_site\x18\x82\x01 \x03(\x04R\x12omittedBytesBySite\x120\n" +
+	"\n" +
+	"move_order\x18z \x01(\v2\x11.roamfs.MoveOrderR\tmoveOrderB\x11\n" +
 	"\x0f_inline_content\"{\n" +
 	"\bReadPage\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12!\n" +
@@ -5425,7 +5499,11 @@ const file_message_proto_rawDesc = "" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04waitJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"*\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04waitJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"i\n" +
+	"\tMoveOrder\x12)\n" +
+	"\x10destination_site\x18\x01 \x01(\rR\x0fdestinationSite\x12\x17\n" +
+	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\"*\n" +
 	"\n" +
 	"CheckLoans\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\"O\n" +
@@ -5536,7 +5614,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_message_proto_goTypes = []any{
 	(Class)(0),               // 0: roamfs.Class
 	(Code)(0),                // 1: roamfs.Code
@@ -5574,54 +5652,55 @@ var file_message_proto_goTypes = []any{
 	(*FindReferences)(nil),   // 33: roamfs.FindReferences
 	(*Inspect)(nil),          // 34: roamfs.Inspect
 	(*Move)(nil),             // 35: roamfs.Move
-	(*CheckLoans)(nil),       // 36: roamfs.CheckLoans
-	(*AuditExtents)(nil),     // 37: roamfs.AuditExtents
-	(*ExtentClaim)(nil),      // 38: roamfs.ExtentClaim
-	(*Origin)(nil),           // 39: roamfs.Origin
-	(*Prepare)(nil),          // 40: roamfs.Prepare
-	(*QueryDecision)(nil),    // 41: roamfs.QueryDecision
-	(*Stage)(nil),            // 42: roamfs.Stage
-	(*CopyEntries)(nil),      // 43: roamfs.CopyEntries
-	(*EntryBatch)(nil),       // 44: roamfs.EntryBatch
-	(*EntryCopy)(nil),        // 45: roamfs.EntryCopy
-	(*Deliver)(nil),          // 46: roamfs.Deliver
-	(*Transfer)(nil),         // 47: roamfs.Transfer
-	(*Row)(nil),              // 48: roamfs.Row
-	(*PullMoves)(nil),        // 49: roamfs.PullMoves
-	(*RevokePin)(nil),        // 50: roamfs.RevokePin
-	(*EnsurePathPinned)(nil), // 51: roamfs.EnsurePathPinned
-	(*FindChildren)(nil),     // 52: roamfs.FindChildren
-	(*ChildLink)(nil),        // 53: roamfs.ChildLink
-	(*Pointer)(nil),          // 54: roamfs.Pointer
-	(*Load)(nil),             // 55: roamfs.Load
-	(*StoredWorkingSet)(nil), // 56: roamfs.StoredWorkingSet
-	(*Resolve)(nil),          // 57: roamfs.Resolve
-	(*SetPin)(nil),           // 58: roamfs.SetPin
-	(*Push)(nil),             // 59: roamfs.Push
-	(*Recover)(nil),          // 60: roamfs.Recover
-	(*LinkEstimate)(nil),     // 61: roamfs.LinkEstimate
-	(*TreeReply)(nil),        // 62: roamfs.TreeReply
-	(*RecoveryReply)(nil),    // 63: roamfs.RecoveryReply
-	(*Entry)(nil),            // 64: roamfs.Entry
-	(*Inode)(nil),            // 65: roamfs.Inode
-	(*SlicePatch)(nil),       // 66: roamfs.SlicePatch
-	(*Operation)(nil),        // 67: roamfs.Operation
-	(*CommitWrite)(nil),      // 68: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 69: roamfs.SetAttributes
-	(*Seal)(nil),             // 70: roamfs.Seal
-	(*FreezeTree)(nil),       // 71: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 72: roamfs.AddReferences
-	(*DetachChildren)(nil),   // 73: roamfs.DetachChildren
-	(*Lock)(nil),             // 74: roamfs.Lock
-	(*Extent)(nil),           // 75: roamfs.Extent
-	(*TransactionID)(nil),    // 76: roamfs.TransactionID
-	(*ParentLink)(nil),       // 77: roamfs.ParentLink
+	(*MoveOrder)(nil),        // 36: roamfs.MoveOrder
+	(*CheckLoans)(nil),       // 37: roamfs.CheckLoans
+	(*AuditExtents)(nil),     // 38: roamfs.AuditExtents
+	(*ExtentClaim)(nil),      // 39: roamfs.ExtentClaim
+	(*Origin)(nil),           // 40: roamfs.Origin
+	(*Prepare)(nil),          // 41: roamfs.Prepare
+	(*QueryDecision)(nil),    // 42: roamfs.QueryDecision
+	(*Stage)(nil),            // 43: roamfs.Stage
+	(*CopyEntries)(nil),      // 44: roamfs.CopyEntries
+	(*EntryBatch)(nil),       // 45: roamfs.EntryBatch
+	(*EntryCopy)(nil),        // 46: roamfs.EntryCopy
+	(*Deliver)(nil),          // 47: roamfs.Deliver
+	(*Transfer)(nil),         // 48: roamfs.Transfer
+	(*Row)(nil),              // 49: roamfs.Row
+	(*PullMoves)(nil),        // 50: roamfs.PullMoves
+	(*RevokePin)(nil),        // 51: roamfs.RevokePin
+	(*EnsurePathPinned)(nil), // 52: roamfs.EnsurePathPinned
+	(*FindChildren)(nil),     // 53: roamfs.FindChildren
+	(*ChildLink)(nil),        // 54: roamfs.ChildLink
+	(*Pointer)(nil),          // 55: roamfs.Pointer
+	(*Load)(nil),             // 56: roamfs.Load
+	(*StoredWorkingSet)(nil), // 57: roamfs.StoredWorkingSet
+	(*Resolve)(nil),          // 58: roamfs.Resolve
+	(*SetPin)(nil),           // 59: roamfs.SetPin
+	(*Push)(nil),             // 60: roamfs.Push
+	(*Recover)(nil),          // 61: roamfs.Recover
+	(*LinkEstimate)(nil),     // 62: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 63: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 64: roamfs.RecoveryReply
+	(*Entry)(nil),            // 65: roamfs.Entry
+	(*Inode)(nil),            // 66: roamfs.Inode
+	(*SlicePatch)(nil),       // 67: roamfs.SlicePatch
+	(*Operation)(nil),        // 68: roamfs.Operation
+	(*CommitWrite)(nil),      // 69: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 70: roamfs.SetAttributes
+	(*Seal)(nil),             // 71: roamfs.Seal
+	(*FreezeTree)(nil),       // 72: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 73: roamfs.AddReferences
+	(*DetachChildren)(nil),   // 74: roamfs.DetachChildren
+	(*Lock)(nil),             // 75: roamfs.Lock
+	(*Extent)(nil),           // 76: roamfs.Extent
+	(*TransactionID)(nil),    // 77: roamfs.TransactionID
+	(*ParentLink)(nil),       // 78: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,   // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,   // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,   // 2: roamfs.Message.class:type_name -> roamfs.Class
-	54,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	55,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,   // 4: roamfs.Message.reply:type_name -> roamfs.Reply
 	8,   // 5: roamfs.Message.read:type_name -> roamfs.Read
 	11,  // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
@@ -5629,107 +5708,108 @@ var file_message_proto_depIdxs = []int32{
 	31,  // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
 	34,  // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
 	35,  // 10: roamfs.Message.move:type_name -> roamfs.Move
-	55,  // 11: roamfs.Message.load:type_name -> roamfs.Load
-	56,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
+	56,  // 11: roamfs.Message.load:type_name -> roamfs.Load
+	57,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
 	10,  // 13: roamfs.Message.read_page:type_name -> roamfs.ReadPage
 	24,  // 14: roamfs.Message.node_heartbeat:type_name -> roamfs.NodeHeartbeat
 	26,  // 15: roamfs.Message.node_renewal:type_name -> roamfs.NodeRenewal
 	30,  // 16: roamfs.Message.recalls:type_name -> roamfs.Recalls
 	32,  // 17: roamfs.Message.probe:type_name -> roamfs.Probe
-	37,  // 18: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	40,  // 19: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	57,  // 20: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	41,  // 21: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	42,  // 22: roamfs.Message.stage:type_name -> roamfs.Stage
-	46,  // 23: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	49,  // 24: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	50,  // 25: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	51,  // 26: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
-	52,  // 27: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	58,  // 28: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	59,  // 29: roamfs.Message.push:type_name -> roamfs.Push
+	38,  // 18: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	41,  // 19: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	58,  // 20: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	42,  // 21: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	43,  // 22: roamfs.Message.stage:type_name -> roamfs.Stage
+	47,  // 23: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	50,  // 24: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	51,  // 25: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	52,  // 26: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
+	53,  // 27: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	59,  // 28: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	60,  // 29: roamfs.Message.push:type_name -> roamfs.Push
 	33,  // 30: roamfs.Message.find_references:type_name -> roamfs.FindReferences
 	18,  // 31: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	43,  // 32: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
-	45,  // 33: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
-	36,  // 34: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
-	60,  // 35: roamfs.Message.recover:type_name -> roamfs.Recover
+	44,  // 32: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
+	46,  // 33: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
+	37,  // 34: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
+	61,  // 35: roamfs.Message.recover:type_name -> roamfs.Recover
 	1,   // 36: roamfs.Reply.code:type_name -> roamfs.Code
-	54,  // 37: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	55,  // 37: roamfs.Reply.pointer:type_name -> roamfs.Pointer
 	9,   // 38: roamfs.Reply.grants:type_name -> roamfs.Grant
 	28,  // 39: roamfs.Reply.renewal:type_name -> roamfs.Renewal
 	2,   // 40: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	54,  // 41: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	53,  // 42: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	61,  // 43: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
-	56,  // 44: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	55,  // 41: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	54,  // 42: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	62,  // 43: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	57,  // 44: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
 	7,   // 45: roamfs.Reply.space:type_name -> roamfs.SiteSpace
 	6,   // 46: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	62,  // 47: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	63,  // 48: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	64,  // 49: roamfs.Reply.entries:type_name -> roamfs.Entry
-	57,  // 50: roamfs.Reply.resolve:type_name -> roamfs.Resolve
-	65,  // 51: roamfs.Grant.inode:type_name -> roamfs.Inode
-	64,  // 52: roamfs.Grant.entries:type_name -> roamfs.Entry
-	66,  // 53: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
-	13,  // 54: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	22,  // 55: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
-	12,  // 56: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	22,  // 57: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
-	22,  // 58: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
-	16,  // 59: roamfs.Mutation.create:type_name -> roamfs.Create
-	19,  // 60: roamfs.Mutation.link:type_name -> roamfs.Link
-	20,  // 61: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	21,  // 62: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	67,  // 63: roamfs.Mutation.update:type_name -> roamfs.Operation
-	17,  // 64: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	14,  // 65: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
-	15,  // 66: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
-	15,  // 67: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
-	68,  // 68: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	69,  // 69: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	65,  // 70: roamfs.Create.template:type_name -> roamfs.Inode
-	70,  // 71: roamfs.Publish.seal:type_name -> roamfs.Seal
-	13,  // 72: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	65,  // 73: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	71,  // 74: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	72,  // 75: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	73,  // 76: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	64,  // 77: roamfs.Link.entry:type_name -> roamfs.Entry
-	64,  // 78: roamfs.Remove.entry:type_name -> roamfs.Entry
-	64,  // 79: roamfs.Rename.source:type_name -> roamfs.Entry
-	64,  // 80: roamfs.Rename.target:type_name -> roamfs.Entry
-	27,  // 81: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	25,  // 82: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
-	27,  // 83: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
-	29,  // 84: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	22,  // 85: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	22,  // 86: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	22,  // 87: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	74,  // 88: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	67,  // 89: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	74,  // 90: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	38,  // 91: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	75,  // 92: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	13,  // 93: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	12,  // 94: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	76,  // 95: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	39,  // 96: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	67,  // 97: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	22,  // 98: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	76,  // 99: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	38,  // 100: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	44,  // 101: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
-	45,  // 102: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
-	64,  // 103: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
-	48,  // 104: roamfs.Transfer.rows:type_name -> roamfs.Row
-	77,  // 105: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	64,  // 106: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	107, // [107:107] is the sub-list for method output_type
-	107, // [107:107] is the sub-list for method input_type
-	107, // [107:107] is the sub-list for extension type_name
-	107, // [107:107] is the sub-list for extension extendee
-	0,   // [0:107] is the sub-list for field type_name
+	63,  // 47: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	64,  // 48: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	65,  // 49: roamfs.Reply.entries:type_name -> roamfs.Entry
+	58,  // 50: roamfs.Reply.resolve:type_name -> roamfs.Resolve
+	66,  // 51: roamfs.Grant.inode:type_name -> roamfs.Inode
+	65,  // 52: roamfs.Grant.entries:type_name -> roamfs.Entry
+	67,  // 53: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
+	36,  // 54: roamfs.Grant.move_order:type_name -> roamfs.MoveOrder
+	13,  // 55: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	22,  // 56: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
+	12,  // 57: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	22,  // 58: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
+	22,  // 59: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
+	16,  // 60: roamfs.Mutation.create:type_name -> roamfs.Create
+	19,  // 61: roamfs.Mutation.link:type_name -> roamfs.Link
+	20,  // 62: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	21,  // 63: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	68,  // 64: roamfs.Mutation.update:type_name -> roamfs.Operation
+	17,  // 65: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	14,  // 66: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
+	15,  // 67: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
+	15,  // 68: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
+	69,  // 69: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	70,  // 70: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	66,  // 71: roamfs.Create.template:type_name -> roamfs.Inode
+	71,  // 72: roamfs.Publish.seal:type_name -> roamfs.Seal
+	13,  // 73: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	66,  // 74: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	72,  // 75: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	73,  // 76: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	74,  // 77: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	65,  // 78: roamfs.Link.entry:type_name -> roamfs.Entry
+	65,  // 79: roamfs.Remove.entry:type_name -> roamfs.Entry
+	65,  // 80: roamfs.Rename.source:type_name -> roamfs.Entry
+	65,  // 81: roamfs.Rename.target:type_name -> roamfs.Entry
+	27,  // 82: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	25,  // 83: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
+	27,  // 84: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
+	29,  // 85: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	22,  // 86: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	22,  // 87: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	22,  // 88: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	75,  // 89: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	68,  // 90: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	75,  // 91: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	39,  // 92: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	76,  // 93: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	13,  // 94: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	12,  // 95: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	77,  // 96: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	40,  // 97: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	68,  // 98: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	22,  // 99: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	77,  // 100: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	39,  // 101: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	45,  // 102: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
+	46,  // 103: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
+	65,  // 104: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
+	49,  // 105: roamfs.Transfer.rows:type_name -> roamfs.Row
+	78,  // 106: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	65,  // 107: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -5804,7 +5884,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

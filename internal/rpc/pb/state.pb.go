@@ -54,6 +54,7 @@ type Command struct {
 	//	*Command_StoreEntries
 	//	*Command_DiscardEntryCopy
 	//	*Command_DropLoanBackups
+	//	*Command_SetMoveOrders
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -317,6 +318,15 @@ func (x *Command) GetDropLoanBackups() *DropLoanBackups {
 	return nil
 }
 
+func (x *Command) GetSetMoveOrders() *SetMoveOrders {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetMoveOrders); ok {
+			return x.SetMoveOrders
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -414,6 +424,10 @@ type Command_DropLoanBackups struct {
 	DropLoanBackups *DropLoanBackups `protobuf:"bytes,55,opt,name=drop_loan_backups,json=dropLoanBackups,proto3,oneof"`
 }
 
+type Command_SetMoveOrders struct {
+	SetMoveOrders *SetMoveOrders `protobuf:"bytes,122,opt,name=set_move_orders,json=setMoveOrders,proto3,oneof"`
+}
+
 func (*Command_CreateRoot) isCommand_Kind() {}
 
 func (*Command_Execute) isCommand_Kind() {}
@@ -460,6 +474,8 @@ func (*Command_DiscardEntryCopy) isCommand_Kind() {}
 
 func (*Command_DropLoanBackups) isCommand_Kind() {}
 
+func (*Command_SetMoveOrders) isCommand_Kind() {}
+
 // DropLoanBackups deletes the rows that a lender has kept of each loan, unless it has lent the fragment again.
 type DropLoanBackups struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -505,6 +521,60 @@ func (x *DropLoanBackups) GetLoans() []*Pointer {
 	return nil
 }
 
+// SetMoveOrders stores order for those of fragments that the shard owns. Without order, it deletes their orders.
+type SetMoveOrders struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Fragments []uint64               `protobuf:"fixed64,1,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
+	// An order with a failure replaces only the one with the same destination and time.
+	Order         *MoveOrder `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMoveOrders) Reset() {
+	*x = SetMoveOrders{}
+	mi := &file_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMoveOrders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMoveOrders) ProtoMessage() {}
+
+func (x *SetMoveOrders) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMoveOrders.ProtoReflect.Descriptor instead.
+func (*SetMoveOrders) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SetMoveOrders) GetFragments() []uint64 {
+	if x != nil {
+		return x.Fragments
+	}
+	return nil
+}
+
+func (x *SetMoveOrders) GetOrder() *MoveOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 type CreateDraft struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Origin *Origin                `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -517,7 +587,7 @@ type CreateDraft struct {
 
 func (x *CreateDraft) Reset() {
 	*x = CreateDraft{}
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +599,7 @@ func (x *CreateDraft) String() string {
 func (*CreateDraft) ProtoMessage() {}
 
 func (x *CreateDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +612,7 @@ func (x *CreateDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDraft.ProtoReflect.Descriptor instead.
 func (*CreateDraft) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{2}
+	return file_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateDraft) GetOrigin() *Origin {
@@ -579,7 +649,7 @@ type FreezeFragments struct {
 
 func (x *FreezeFragments) Reset() {
 	*x = FreezeFragments{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +661,7 @@ func (x *FreezeFragments) String() string {
 func (*FreezeFragments) ProtoMessage() {}
 
 func (x *FreezeFragments) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +674,7 @@ func (x *FreezeFragments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeFragments.ProtoReflect.Descriptor instead.
 func (*FreezeFragments) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FreezeFragments) GetRequest() *FreezeTree {
@@ -640,7 +710,7 @@ type ThawFragments struct {
 
 func (x *ThawFragments) Reset() {
 	*x = ThawFragments{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +722,7 @@ func (x *ThawFragments) String() string {
 func (*ThawFragments) ProtoMessage() {}
 
 func (x *ThawFragments) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +735,7 @@ func (x *ThawFragments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThawFragments.ProtoReflect.Descriptor instead.
 func (*ThawFragments) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ThawFragments) GetDraft() uint64 {
@@ -704,7 +774,7 @@ type ChangeReferences struct {
 
 func (x *ChangeReferences) Reset() {
 	*x = ChangeReferences{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +786,7 @@ func (x *ChangeReferences) String() string {
 func (*ChangeReferences) ProtoMessage() {}
 
 func (x *ChangeReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +799,7 @@ func (x *ChangeReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReferences.ProtoReflect.Descriptor instead.
 func (*ChangeReferences) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeReferences) GetAdded() []*Reference {
@@ -769,7 +839,7 @@ type FragmentList struct {
 
 func (x *FragmentList) Reset() {
 	*x = FragmentList{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +851,7 @@ func (x *FragmentList) String() string {
 func (*FragmentList) ProtoMessage() {}
 
 func (x *FragmentList) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +864,7 @@ func (x *FragmentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentList.ProtoReflect.Descriptor instead.
 func (*FragmentList) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FragmentList) GetFragments() []uint64 {
@@ -815,7 +885,7 @@ type ClearPinRequests struct {
 
 func (x *ClearPinRequests) Reset() {
 	*x = ClearPinRequests{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +897,7 @@ func (x *ClearPinRequests) String() string {
 func (*ClearPinRequests) ProtoMessage() {}
 
 func (x *ClearPinRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +910,7 @@ func (x *ClearPinRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearPinRequests.ProtoReflect.Descriptor instead.
 func (*ClearPinRequests) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClearPinRequests) GetDirectories() []uint64 {
@@ -866,7 +936,7 @@ type CreateRoot struct {
 
 func (x *CreateRoot) Reset() {
 	*x = CreateRoot{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +948,7 @@ func (x *CreateRoot) String() string {
 func (*CreateRoot) ProtoMessage() {}
 
 func (x *CreateRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +961,7 @@ func (x *CreateRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRoot.ProtoReflect.Descriptor instead.
 func (*CreateRoot) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateRoot) GetTimeNs() int64 {
@@ -922,7 +992,7 @@ type Execute struct {
 
 func (x *Execute) Reset() {
 	*x = Execute{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1004,7 @@ func (x *Execute) String() string {
 func (*Execute) ProtoMessage() {}
 
 func (x *Execute) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1017,7 @@ func (x *Execute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Execute.ProtoReflect.Descriptor instead.
 func (*Execute) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Execute) GetOrigin() *Origin {
@@ -1009,7 +1079,7 @@ type SlicePage struct {
 
 func (x *SlicePage) Reset() {
 	*x = SlicePage{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1091,7 @@ func (x *SlicePage) String() string {
 func (*SlicePage) ProtoMessage() {}
 
 func (x *SlicePage) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1104,7 @@ func (x *SlicePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicePage.ProtoReflect.Descriptor instead.
 func (*SlicePage) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SlicePage) GetSlices() []*Slice {
@@ -1055,7 +1125,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1137,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1150,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Intent) GetPrepare() *Prepare {
@@ -1106,7 +1176,7 @@ type IntentList struct {
 
 func (x *IntentList) Reset() {
 	*x = IntentList{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1188,7 @@ func (x *IntentList) String() string {
 func (*IntentList) ProtoMessage() {}
 
 func (x *IntentList) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1201,7 @@ func (x *IntentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentList.ProtoReflect.Descriptor instead.
 func (*IntentList) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IntentList) GetIntents() []*Intent {
@@ -1158,7 +1228,7 @@ type MountHistory struct {
 
 func (x *MountHistory) Reset() {
 	*x = MountHistory{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1240,7 @@ func (x *MountHistory) String() string {
 func (*MountHistory) ProtoMessage() {}
 
 func (x *MountHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1253,7 @@ func (x *MountHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountHistory.ProtoReflect.Descriptor instead.
 func (*MountHistory) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MountHistory) GetFloor() uint64 {
@@ -1235,7 +1305,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1317,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1330,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Outcome) GetSequence() uint64 {
@@ -1310,7 +1380,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1392,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1405,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Release) GetDestinationSite() uint32 {
@@ -1382,7 +1452,7 @@ type ReleaseCandidate struct {
 
 func (x *ReleaseCandidate) Reset() {
 	*x = ReleaseCandidate{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1464,7 @@ func (x *ReleaseCandidate) String() string {
 func (*ReleaseCandidate) ProtoMessage() {}
 
 func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1477,7 @@ func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCandidate.ProtoReflect.Descriptor instead.
 func (*ReleaseCandidate) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseCandidate) GetFragment() uint64 {
@@ -1491,7 +1561,7 @@ type EntryDelta struct {
 
 func (x *EntryDelta) Reset() {
 	*x = EntryDelta{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1573,7 @@ func (x *EntryDelta) String() string {
 func (*EntryDelta) ProtoMessage() {}
 
 func (x *EntryDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1586,7 @@ func (x *EntryDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDelta.ProtoReflect.Descriptor instead.
 func (*EntryDelta) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EntryDelta) GetDataVersion() uint64 {
@@ -1545,7 +1615,7 @@ type Install struct {
 
 func (x *Install) Reset() {
 	*x = Install{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1627,7 @@ func (x *Install) String() string {
 func (*Install) ProtoMessage() {}
 
 func (x *Install) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1640,7 @@ func (x *Install) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Install.ProtoReflect.Descriptor instead.
 func (*Install) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Install) GetSourceSite() uint32 {
@@ -1604,7 +1674,7 @@ type TrimOutbox struct {
 
 func (x *TrimOutbox) Reset() {
 	*x = TrimOutbox{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1686,7 @@ func (x *TrimOutbox) String() string {
 func (*TrimOutbox) ProtoMessage() {}
 
 func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1699,7 @@ func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimOutbox.ProtoReflect.Descriptor instead.
 func (*TrimOutbox) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TrimOutbox) GetDestinationSite() uint32 {
@@ -1658,7 +1728,7 @@ type UpdatePointers struct {
 
 func (x *UpdatePointers) Reset() {
 	*x = UpdatePointers{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1740,7 @@ func (x *UpdatePointers) String() string {
 func (*UpdatePointers) ProtoMessage() {}
 
 func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1753,7 @@ func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePointers.ProtoReflect.Descriptor instead.
 func (*UpdatePointers) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdatePointers) GetPeerSite() uint32 {
@@ -1726,7 +1796,7 @@ type ChangeHolderRegistry struct {
 
 func (x *ChangeHolderRegistry) Reset() {
 	*x = ChangeHolderRegistry{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1808,7 @@ func (x *ChangeHolderRegistry) String() string {
 func (*ChangeHolderRegistry) ProtoMessage() {}
 
 func (x *ChangeHolderRegistry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1821,7 @@ func (x *ChangeHolderRegistry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeHolderRegistry.ProtoReflect.Descriptor instead.
 func (*ChangeHolderRegistry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeHolderRegistry) GetSite() uint32 {
@@ -1812,7 +1882,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1894,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1907,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{22}
+	return file_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Pin) GetInode() *Inode {
@@ -1866,7 +1936,7 @@ var File_state_proto protoreflect.FileDescriptor
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\x1a\x11transaction.proto\"\xab\v\n" +
+	"seal.proto\x1a\x11transaction.proto\"\xec\v\n" +
 	"\aCommand\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x121\n" +
 	"\x14writer_latest_format\x18\xc9\x01 \x01(\rR\x12writerLatestFormat\x125\n" +
@@ -1896,10 +1966,14 @@ const file_state_proto_rawDesc = "" +
 	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecover\x129\n" +
 	"\rstore_entries\x18x \x01(\v2\x12.roamfs.EntryBatchH\x00R\fstoreEntries\x12A\n" +
 	"\x12discard_entry_copy\x18y \x01(\v2\x11.roamfs.EntryCopyH\x00R\x10discardEntryCopy\x12E\n" +
-	"\x11drop_loan_backups\x187 \x01(\v2\x17.roamfs.DropLoanBackupsH\x00R\x0fdropLoanBackupsB\x06\n" +
+	"\x11drop_loan_backups\x187 \x01(\v2\x17.roamfs.DropLoanBackupsH\x00R\x0fdropLoanBackups\x12?\n" +
+	"\x0fset_move_orders\x18z \x01(\v2\x15.roamfs.SetMoveOrdersH\x00R\rsetMoveOrdersB\x06\n" +
 	"\x04kind\"8\n" +
 	"\x0fDropLoanBackups\x12%\n" +
-	"\x05loans\x18\x01 \x03(\v2\x0f.roamfs.PointerR\x05loans\"y\n" +
+	"\x05loans\x18\x01 \x03(\v2\x0f.roamfs.PointerR\x05loans\"V\n" +
+	"\rSetMoveOrders\x12\x1c\n" +
+	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12'\n" +
+	"\x05order\x18\x02 \x01(\v2\x11.roamfs.MoveOrderR\x05order\"y\n" +
 	"\vCreateDraft\x12&\n" +
 	"\x06origin\x18\x01 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12)\n" +
@@ -2018,109 +2092,113 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_state_proto_goTypes = []any{
 	(*Command)(nil),              // 0: roamfs.Command
 	(*DropLoanBackups)(nil),      // 1: roamfs.DropLoanBackups
-	(*CreateDraft)(nil),          // 2: roamfs.CreateDraft
-	(*FreezeFragments)(nil),      // 3: roamfs.FreezeFragments
-	(*ThawFragments)(nil),        // 4: roamfs.ThawFragments
-	(*ChangeReferences)(nil),     // 5: roamfs.ChangeReferences
-	(*FragmentList)(nil),         // 6: roamfs.FragmentList
-	(*ClearPinRequests)(nil),     // 7: roamfs.ClearPinRequests
-	(*CreateRoot)(nil),           // 8: roamfs.CreateRoot
-	(*Execute)(nil),              // 9: roamfs.Execute
-	(*SlicePage)(nil),            // 10: roamfs.SlicePage
-	(*Intent)(nil),               // 11: roamfs.Intent
-	(*IntentList)(nil),           // 12: roamfs.IntentList
-	(*MountHistory)(nil),         // 13: roamfs.MountHistory
-	(*Outcome)(nil),              // 14: roamfs.Outcome
-	(*Release)(nil),              // 15: roamfs.Release
-	(*ReleaseCandidate)(nil),     // 16: roamfs.ReleaseCandidate
-	(*EntryDelta)(nil),           // 17: roamfs.EntryDelta
-	(*Install)(nil),              // 18: roamfs.Install
-	(*TrimOutbox)(nil),           // 19: roamfs.TrimOutbox
-	(*UpdatePointers)(nil),       // 20: roamfs.UpdatePointers
-	(*ChangeHolderRegistry)(nil), // 21: roamfs.ChangeHolderRegistry
-	(*Pin)(nil),                  // 22: roamfs.Pin
-	(*Prepare)(nil),              // 23: roamfs.Prepare
-	(*Resolve)(nil),              // 24: roamfs.Resolve
-	(*TransactionID)(nil),        // 25: roamfs.TransactionID
-	(*Inode)(nil),                // 26: roamfs.Inode
-	(*RevokePin)(nil),            // 27: roamfs.RevokePin
-	(*StoredWorkingSet)(nil),     // 28: roamfs.StoredWorkingSet
-	(*Recover)(nil),              // 29: roamfs.Recover
-	(*EntryBatch)(nil),           // 30: roamfs.EntryBatch
-	(*EntryCopy)(nil),            // 31: roamfs.EntryCopy
-	(*Pointer)(nil),              // 32: roamfs.Pointer
-	(*Origin)(nil),               // 33: roamfs.Origin
-	(*FreezeTree)(nil),           // 34: roamfs.FreezeTree
-	(*Credentials)(nil),          // 35: roamfs.Credentials
-	(*Reference)(nil),            // 36: roamfs.Reference
-	(*Operation)(nil),            // 37: roamfs.Operation
-	(*Decision)(nil),             // 38: roamfs.Decision
-	(*Slice)(nil),                // 39: roamfs.Slice
-	(*Abandoned)(nil),            // 40: roamfs.Abandoned
-	(Code)(0),                    // 41: roamfs.Code
-	(*Extent)(nil),               // 42: roamfs.Extent
-	(*Entry)(nil),                // 43: roamfs.Entry
-	(*Deliver)(nil),              // 44: roamfs.Deliver
+	(*SetMoveOrders)(nil),        // 2: roamfs.SetMoveOrders
+	(*CreateDraft)(nil),          // 3: roamfs.CreateDraft
+	(*FreezeFragments)(nil),      // 4: roamfs.FreezeFragments
+	(*ThawFragments)(nil),        // 5: roamfs.ThawFragments
+	(*ChangeReferences)(nil),     // 6: roamfs.ChangeReferences
+	(*FragmentList)(nil),         // 7: roamfs.FragmentList
+	(*ClearPinRequests)(nil),     // 8: roamfs.ClearPinRequests
+	(*CreateRoot)(nil),           // 9: roamfs.CreateRoot
+	(*Execute)(nil),              // 10: roamfs.Execute
+	(*SlicePage)(nil),            // 11: roamfs.SlicePage
+	(*Intent)(nil),               // 12: roamfs.Intent
+	(*IntentList)(nil),           // 13: roamfs.IntentList
+	(*MountHistory)(nil),         // 14: roamfs.MountHistory
+	(*Outcome)(nil),              // 15: roamfs.Outcome
+	(*Release)(nil),              // 16: roamfs.Release
+	(*ReleaseCandidate)(nil),     // 17: roamfs.ReleaseCandidate
+	(*EntryDelta)(nil),           // 18: roamfs.EntryDelta
+	(*Install)(nil),              // 19: roamfs.Install
+	(*TrimOutbox)(nil),           // 20: roamfs.TrimOutbox
+	(*UpdatePointers)(nil),       // 21: roamfs.UpdatePointers
+	(*ChangeHolderRegistry)(nil), // 22: roamfs.ChangeHolderRegistry
+	(*Pin)(nil),                  // 23: roamfs.Pin
+	(*Prepare)(nil),              // 24: roamfs.Prepare
+	(*Resolve)(nil),              // 25: roamfs.Resolve
+	(*TransactionID)(nil),        // 26: roamfs.TransactionID
+	(*Inode)(nil),                // 27: roamfs.Inode
+	(*RevokePin)(nil),            // 28: roamfs.RevokePin
+	(*StoredWorkingSet)(nil),     // 29: roamfs.StoredWorkingSet
+	(*Recover)(nil),              // 30: roamfs.Recover
+	(*EntryBatch)(nil),           // 31: roamfs.EntryBatch
+	(*EntryCopy)(nil),            // 32: roamfs.EntryCopy
+	(*Pointer)(nil),              // 33: roamfs.Pointer
+	(*MoveOrder)(nil),            // 34: roamfs.MoveOrder
+	(*Origin)(nil),               // 35: roamfs.Origin
+	(*FreezeTree)(nil),           // 36: roamfs.FreezeTree
+	(*Credentials)(nil),          // 37: roamfs.Credentials
+	(*Reference)(nil),            // 38: roamfs.Reference
+	(*Operation)(nil),            // 39: roamfs.Operation
+	(*Decision)(nil),             // 40: roamfs.Decision
+	(*Slice)(nil),                // 41: roamfs.Slice
+	(*Abandoned)(nil),            // 42: roamfs.Abandoned
+	(Code)(0),                    // 43: roamfs.Code
+	(*Extent)(nil),               // 44: roamfs.Extent
+	(*Entry)(nil),                // 45: roamfs.Entry
+	(*Deliver)(nil),              // 46: roamfs.Deliver
 }
 var file_state_proto_depIdxs = []int32{
-	8,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
-	9,  // 1: roamfs.Command.execute:type_name -> roamfs.Execute
-	23, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
-	24, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
-	25, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
-	15, // 5: roamfs.Command.release:type_name -> roamfs.Release
-	18, // 6: roamfs.Command.install:type_name -> roamfs.Install
-	19, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
-	20, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
-	21, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
-	26, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
-	27, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
-	6,  // 12: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
-	7,  // 13: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
-	28, // 14: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
-	2,  // 15: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
-	3,  // 16: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
-	4,  // 17: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
-	5,  // 18: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
-	29, // 19: roamfs.Command.recover:type_name -> roamfs.Recover
-	30, // 20: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
-	31, // 21: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
+	9,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
+	10, // 1: roamfs.Command.execute:type_name -> roamfs.Execute
+	24, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
+	25, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
+	26, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
+	16, // 5: roamfs.Command.release:type_name -> roamfs.Release
+	19, // 6: roamfs.Command.install:type_name -> roamfs.Install
+	20, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
+	21, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
+	22, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
+	27, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
+	28, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
+	7,  // 12: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
+	8,  // 13: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
+	29, // 14: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
+	3,  // 15: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
+	4,  // 16: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
+	5,  // 17: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
+	6,  // 18: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
+	30, // 19: roamfs.Command.recover:type_name -> roamfs.Recover
+	31, // 20: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
+	32, // 21: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
 	1,  // 22: roamfs.Command.drop_loan_backups:type_name -> roamfs.DropLoanBackups
-	32, // 23: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
-	33, // 24: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	26, // 25: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	34, // 26: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	35, // 27: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	36, // 28: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	36, // 29: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	36, // 30: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	33, // 31: roamfs.Execute.origin:type_name -> roamfs.Origin
-	37, // 32: roamfs.Execute.operations:type_name -> roamfs.Operation
-	38, // 33: roamfs.Execute.decision:type_name -> roamfs.Decision
-	14, // 34: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	39, // 35: roamfs.SlicePage.slices:type_name -> roamfs.Slice
-	23, // 36: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	11, // 37: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	14, // 38: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	40, // 39: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	41, // 40: roamfs.Outcome.code:type_name -> roamfs.Code
-	16, // 41: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	42, // 42: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	17, // 43: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
-	43, // 44: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
-	44, // 45: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	32, // 46: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	26, // 47: roamfs.Pin.inode:type_name -> roamfs.Inode
-	26, // 48: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	2,  // 23: roamfs.Command.set_move_orders:type_name -> roamfs.SetMoveOrders
+	33, // 24: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
+	34, // 25: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
+	35, // 26: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	27, // 27: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	36, // 28: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	37, // 29: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	38, // 30: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	38, // 31: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	38, // 32: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	35, // 33: roamfs.Execute.origin:type_name -> roamfs.Origin
+	39, // 34: roamfs.Execute.operations:type_name -> roamfs.Operation
+	40, // 35: roamfs.Execute.decision:type_name -> roamfs.Decision
+	15, // 36: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	41, // 37: roamfs.SlicePage.slices:type_name -> roamfs.Slice
+	24, // 38: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	12, // 39: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	15, // 40: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	42, // 41: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	43, // 42: roamfs.Outcome.code:type_name -> roamfs.Code
+	17, // 43: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	44, // 44: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	18, // 45: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
+	45, // 46: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
+	46, // 47: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	33, // 48: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	27, // 49: roamfs.Pin.inode:type_name -> roamfs.Inode
+	27, // 50: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2158,15 +2236,16 @@ func file_state_proto_init() {
 		(*Command_StoreEntries)(nil),
 		(*Command_DiscardEntryCopy)(nil),
 		(*Command_DropLoanBackups)(nil),
+		(*Command_SetMoveOrders)(nil),
 	}
-	file_state_proto_msgTypes[21].OneofWrappers = []any{}
+	file_state_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
