@@ -31,6 +31,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchSplitOwnershipCommand(),
 		newBenchSharedDirectoryCommand(),
 		newBenchSaveCostCommand(),
+		newBenchMovesCommand(),
 		newBenchNodeKillCommand(),
 		newBenchInterferenceCommand(),
 		newBenchSealCommand(),

@@ -98,7 +98,7 @@ func (volume *Volume) Locate(ctx context.Context, id uint64) (Location, error) {
 func (volume *Volume) LocateTree(ctx context.Context, subtree Subtree) (Distribution, error) {
 	distribution := newDistribution()
 	var mutex sync.Mutex
-	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}}
+	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}, descent: pb.Descent_DESCENT_ALL}
 	walk.visit = func(_ context.Context, grants []*pb.Grant) error {
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -23,7 +23,7 @@ const (
 	// maxQueuedMoves bounds the fragments of one MoveTree that are queued or moving.
 	maxQueuedMoves = 1 << 17
 	// batchDelay is how long a batch collects fragments.
-	batchDelay = 50 * time.Millisecond
+	batchDelay = 10 * time.Millisecond
 )
 
 // A move that waits fails after this many rounds in a row without progress, if they also took moveStallTimeout.
@@ -47,7 +47,7 @@ func (volume *Volume) MoveTree(ctx context.Context, subtree Subtree, site uint32
 }
 
 func (volume *Volume) movePermittedTree(ctx context.Context, subtree Subtree, site uint32, wait bool) error {
-	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}, destinationSite: site}
+	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}, destinationSite: site, descent: pb.Descent_DESCENT_ALL}
 	spaceCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	space := volume.startSpaceCheck(spaceCtx, subtree, site)

@@ -75,8 +75,11 @@ type walk struct {
 	maxTaskCount int
 	// needsSlices is false if Grant.OmittedBytesBySite may replace the slices of a large file.
 	needsSlices bool
+	// descent lets the owners' sites walk ahead. Their listings precede isListed and prepareDirectory, and have no lease.
+	descent pb.Descent
 
-	group *errgroup.Group
+	descendants descendantCache
+	group       *errgroup.Group
 	// mutex guards progress, visited, listedVersions and the calls of Subtree.Report.
 	mutex    sync.Mutex
 	progress Progress
@@ -102,10 +105,12 @@ func (walk *walk) visitAll(ctx context.Context) error {
 }
 
 func (walk *walk) inspectRoot(ctx context.Context, id uint64) (*pb.Grant, error) {
-	reply, err := walk.volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{id}, SumsSlices: !walk.needsSlices})
+	walk.descendants.grants.Clear() // A pass of repeatPasses needs listings that were read after its start.
+	reply, err := walk.volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{id}, SumsSlices: !walk.needsSlices, Descent: walk.descent})
 	if err != nil {
 		return nil, err
 	}
+	walk.descendants.addGrants(reply.Descendants)
 	return reply.Grants[0], nil
 }
 
@@ -125,7 +130,7 @@ func (volume *Volume) checkTreePermission(ctx context.Context, subtree Subtree) 
 	if subtree.Permit == nil {
 		return nil
 	}
-	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}}
+	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}, descent: pb.Descent_DESCENT_ALL}
 	walk.visit = func(context.Context, []*pb.Grant) error { return nil }
 	return walk.visitAll(ctx)
 }
@@ -189,7 +194,7 @@ func (walk *walk) processDirectory(ctx context.Context, directory *pb.Grant) err
 			return err
 		}
 	}
-	listing, err := walk.volume.readListing(ctx, directory.Inode.Id, walk.listingQuery)
+	listing, err := walk.volume.readInspectedListing(ctx, directory, walk.listingQuery)
 	if err != nil {
 		return walk.handleFailure(ctx, directory.Inode.Id, err)
 	}
@@ -236,8 +241,15 @@ func (walk *walk) processFragments(ctx context.Context, ids []uint64) error {
 
 // processChildren inspects fragments of one shard, with one request per owner.
 func (walk *walk) processChildren(ctx context.Context, remaining []uint64) error {
+	known, remaining := walk.descendants.takeGrants(remaining)
+	for _, grants := range groupByOwner(known) {
+		if err := walk.processBatch(ctx, grants); err != nil {
+			return err
+		}
+	}
 	for refusalCount := 0; len(remaining) > 0; {
-		reply, err := walk.volume.inspectBatch(ctx, &pb.Inspect{Fragments: remaining, SumsSlices: !walk.needsSlices})
+		reply, err := walk.volume.inspectBatch(ctx, &pb.Inspect{Fragments: remaining, SumsSlices: !walk.needsSlices, Descent: walk.descent})
+		walk.descendants.addGrants(reply.GetDescendants())
 		if err != nil && !errors.Is(err, syscall.ESTALE) {
 			if err := walk.handleInspectFailure(ctx, remaining[0], err); err != nil {
 				return err

@@ -34,6 +34,7 @@ func (walk *walk) repeatPasses(runPass func() error) error {
 		if err := runPass(); err != nil {
 			return err
 		}
+		walk.descent = min(walk.descent, pb.Descent_DESCENT_DIRECTORIES) // Only new files are visited from now on.
 		if !hasRelink(previousVersions, walk.listedVersions) {
 			result = nil
 			if maps.Equal(walk.listedVersions, previousVersions) {

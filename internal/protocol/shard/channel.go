@@ -33,6 +33,8 @@ type channel struct {
 	unstaged, staged []*move
 	moveCount        int
 	stagerCount      int
+	// peakMoveCount is the maximum of moveCount since resetPeak.
+	peakMoveCount, batchesSincePeak int
 	// isOutboxEmpty is true only if the outbox is known to be empty.
 	isOutboxEmpty bool
 	// batchLength counts the moves that are being recalled, released or delivered.
@@ -78,6 +80,9 @@ func takeMoves(moves []*move, maxCount, maxBytes int) []*move {
 
 // releaseBatch releases the next staged moves and waits until the peer has installed them.
 func (handoffs *handoffManager) releaseBatch(channel *channel) (failure *pb.Reply) {
+	if channel.batchesSincePeak++; channel.batchesSincePeak > peakBatchCount {
+		channel.resetPeak()
+	}
 	batch := takeMoves(channel.staged, handoffs.getReleaseWindow(channel), maxBatchBytes)
 	channel.staged, channel.batchLength = channel.staged[len(batch):], len(batch)
 	released, failure := handoffs.releaseMoves(channel, batch)
@@ -135,7 +140,7 @@ func (handoffs *handoffManager) deliverOutbox(channel *channel) (failure *pb.Rep
 		if channel.isOutboxEmpty = trimmed == end; channel.isOutboxEmpty {
 			break
 		}
-		deliver := &pb.Deliver{FirstSequence: trimmed + 1, MoveCount: uint32(channel.moveCount)}
+		deliver := &pb.Deliver{FirstSequence: trimmed + 1, MoveCount: uint32(channel.moveCount), PeakMoveCount: uint32(channel.peakMoveCount)}
 		for sequence, byteCount := trimmed+1, 0; sequence <= end && byteCount < maxDeliveryBytes; sequence++ {
 			transfer := handoffs.view.GetTransfer(channel.site, sequence)
 			deliver.Transfers, byteCount = append(deliver.Transfers, transfer), byteCount+len(transfer)
@@ -168,7 +173,7 @@ func (handoffs *handoffManager) serveDeliver(source uint32, deliver *pb.Deliver)
 		}
 	}
 	return &pb.Reply{
-		Sequence: handoffs.view.GetReceived(source), ReleaseWindow: uint32(handoffs.grantWindow(channel, int(deliver.MoveCount))), UnpinnedCount: uint32(channel.unpinnedCount),
+		Sequence: handoffs.view.GetReceived(source), ReleaseWindow: uint32(handoffs.grantWindow(channel, deliver)), UnpinnedCount: uint32(channel.unpinnedCount),
 	}
 }
 

@@ -105,7 +105,7 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 	handoffs := newHandoffManager(term, copier, resolver, table, cache, moves, peers, rpc, locator, grantor, fencer, pins, orphans, compactor, backoff)
 	placer := newPlacer(term, demand, writes, moves, peers, resolver, children, pins, backoff, gatherer, handoffs)
 	mutations := newMutationServer(term, stagingCounts, peers, rpc, resolver, registry, writers, sharing, grantor, locks, pinGrantor, executor, orphans, stager, compactor, placer)
-	inspector := newInspector(term, resolver, locks, executor, placer)
+	inspector := newInspector(term, rpc, resolver, locks, executor, placer)
 	recovery := newSiteRecovery(term, cache, peers, locator, resolver, registry, executor, gatherer, copies)
 	refusals := newRefusalChecker(term, requests, peers, rpc)
 	heartbeats := newHeartbeatManager(term, table, peers, rpc, pointerRepair, registry, grantor, siteCache, handoffs, placer, recovery, refusals)

@@ -100,6 +100,9 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 	case *pb.Message_WorkingSet:
 		return leader.serveWorkingSet(request, body.WorkingSet)
 	case *pb.Message_Inspect:
+		if request.Fragment == 0 && body.Inspect.GetDescent() != pb.Descent_DESCENT_NONE {
+			return &pb.Reply{Grants: leader.inspector.inspectFragments(request, nil)}
+		}
 		return leader.locator.serveRouted(request, leader.inspector.serveOwnedInspect, leader.pins.serveRemoteInspect)
 	case *pb.Message_CheckLoans:
 		return leader.loans.serveCheckLoans(request.From.Site, body.CheckLoans)

@@ -119,7 +119,7 @@ func (handoffs *handoffManager) startMoves(peer *peer, candidates []*pb.ReleaseC
 			all = append(all, attempt)
 		}
 	}
-	channel.moveCount += len(started)
+	channel.addMoves(len(started))
 	handoffs.status.MovesStaging += len(started)
 	handoffs.queueStaging(channel, started...)
 	return all
@@ -257,7 +257,7 @@ func (handoffs *handoffManager) finishMove(attempt *move, failure *pb.Reply) {
 		handoffs.backoff.clearMoveFailure(id)
 	}
 	delete(handoffs.moves, id)
-	attempt.channel.moveCount--
+	attempt.channel.addMoves(-1)
 	attempt.isDone, attempt.failure = true, failure
 	attempt.done.Notify()
 	if next := attempt.successor; next != nil && handoffs.view.IsOwned(id) {

@@ -12,6 +12,7 @@ const maxInspectBytes = 1 << 20
 // inspector answers the queries about owned fragments that involve no lease.
 type inspector struct {
 	*termContext
+	rpc      *rpcClient
 	resolver *intentResolver
 	locks    *lockQueue
 	executor *executor
@@ -19,8 +20,8 @@ type inspector struct {
 	scanner  *sliceScanner
 }
 
-func newInspector(term *termContext, resolver *intentResolver, locks *lockQueue, executor *executor, placer *placer) *inspector {
-	return &inspector{termContext: term, resolver: resolver, locks: locks, executor: executor, placer: placer, scanner: newSliceScanner(term)}
+func newInspector(term *termContext, rpc *rpcClient, resolver *intentResolver, locks *lockQueue, executor *executor, placer *placer) *inspector {
+	return &inspector{termContext: term, rpc: rpc, resolver: resolver, locks: locks, executor: executor, placer: placer, scanner: newSliceScanner(term)}
 }
 
 func (inspector *inspector) serveInspect(request *pb.Message) *pb.Reply {
@@ -58,6 +59,15 @@ func (inspector *inspector) answerInspect(request *pb.Message) *pb.Reply {
 			reply.Placement = inspector.placer.explainPlacement(inode)
 		}
 	}
+	reply.Grants = inspector.inspectFragments(request, scan)
+	if request.GetInspect().GetDescent() != pb.Descent_DESCENT_NONE {
+		reply.Descendants = inspector.findDescendants(request.GetInspect(), reply.Grants)
+	}
+	return reply
+}
+
+// inspectFragments returns the grants for the owned fragments of request. scan is that of request.Fragment, or nil.
+func (inspector *inspector) inspectFragments(request *pb.Message, scan *sliceScan) (grants []*pb.Grant) {
 	byteCount, needsSlices := 0, request.GetInspect().GetTestedLock() == nil && request.GetInspect().GetAwaitedLock() == nil
 	for _, id := range request.GetInspect().Fragments {
 		if byteCount >= maxInspectBytes {
@@ -73,12 +83,15 @@ func (inspector *inspector) answerInspect(request *pb.Message) *pb.Reply {
 			case needsSlices:
 				inspector.addReplySlices(inode)
 			}
-			byteCount += inode.SizeVT()
+			if request.GetInspect().Descent != pb.Descent_DESCENT_NONE && inspector.isListable(inode) {
+				grant.Entries, grant.HasAllEntries = inspector.view.ListEntries(id), true
+			}
+			byteCount += grant.SizeVT()
 			if attempt := inspector.placer.moves[id]; attempt != nil {
 				grant.DestinationSite = attempt.channel.site
 			}
-			reply.Grants = append(reply.Grants, grant)
+			grants = append(grants, grant)
 		}
 	}
-	return reply
+	return grants
 }

@@ -165,6 +165,55 @@ func (Code) EnumDescriptor() ([]byte, []int) {
 	return file_message_proto_rawDescGZIP(), []int{1}
 }
 
+type Descent int32
+
+const (
+	Descent_DESCENT_NONE        Descent = 0
+	Descent_DESCENT_DIRECTORIES Descent = 1
+	Descent_DESCENT_ALL         Descent = 2
+)
+
+// Enum value maps for Descent.
+var (
+	Descent_name = map[int32]string{
+		0: "DESCENT_NONE",
+		1: "DESCENT_DIRECTORIES",
+		2: "DESCENT_ALL",
+	}
+	Descent_value = map[string]int32{
+		"DESCENT_NONE":        0,
+		"DESCENT_DIRECTORIES": 1,
+		"DESCENT_ALL":         2,
+	}
+)
+
+func (x Descent) Enum() *Descent {
+	p := new(Descent)
+	*p = x
+	return p
+}
+
+func (x Descent) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Descent) Descriptor() protoreflect.EnumDescriptor {
+	return file_message_proto_enumTypes[2].Descriptor()
+}
+
+func (Descent) Type() protoreflect.EnumType {
+	return &file_message_proto_enumTypes[2]
+}
+
+func (x Descent) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Descent.Descriptor instead.
+func (Descent) EnumDescriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{2}
+}
+
 type ExtentVerdict int32
 
 const (
@@ -203,11 +252,11 @@ func (x ExtentVerdict) String() string {
 }
 
 func (ExtentVerdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_message_proto_enumTypes[2].Descriptor()
+	return file_message_proto_enumTypes[3].Descriptor()
 }
 
 func (ExtentVerdict) Type() protoreflect.EnumType {
-	return &file_message_proto_enumTypes[2]
+	return &file_message_proto_enumTypes[3]
 }
 
 func (x ExtentVerdict) Number() protoreflect.EnumNumber {
@@ -216,7 +265,7 @@ func (x ExtentVerdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExtentVerdict.Descriptor instead.
 func (ExtentVerdict) EnumDescriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{2}
+	return file_message_proto_rawDescGZIP(), []int{3}
 }
 
 // Address names a mount if mount is set, else a node if node is set, else the leader of a shard.
@@ -1029,6 +1078,8 @@ type Reply struct {
 	IsContended bool   `protobuf:"varint,111,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
 	// entries answers ReadPage.
 	Entries []*Entry `protobuf:"bytes,120,rep,name=entries,proto3" json:"entries,omitempty"`
+	// descendants answers Inspect.descent.
+	Descendants []*Grant `protobuf:"bytes,121,rep,name=descendants,proto3" json:"descendants,omitempty"`
 	// resolve answers QueryDecision.
 	Resolve       *Resolve `protobuf:"bytes,150,opt,name=resolve,proto3" json:"resolve,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1285,6 +1336,13 @@ func (x *Reply) GetIsContended() bool {
 func (x *Reply) GetEntries() []*Entry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *Reply) GetDescendants() []*Grant {
+	if x != nil {
+		return x.Descendants
 	}
 	return nil
 }
@@ -3889,6 +3947,9 @@ type Inspect struct {
 	// lists_all_locks makes the reply include the shared locks that mounts have granted by themselves, as an exclusive
 	// tested_lock or awaited_lock does.
 	ListsAllLocks bool `protobuf:"varint,112,opt,name=lists_all_locks,json=listsAllLocks,proto3" json:"lists_all_locks,omitempty"`
+	// descent also asks for the entries of the directories and for Reply.descendants, as far as the owner's site can tell
+	// them at once. Without Message.fragment, the receiver answers for itself, with entries but no descendants.
+	Descent       Descent `protobuf:"varint,120,opt,name=descent,proto3,enum=roamfs.Descent" json:"descent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3977,6 +4038,13 @@ func (x *Inspect) GetListsAllLocks() bool {
 		return x.ListsAllLocks
 	}
 	return false
+}
+
+func (x *Inspect) GetDescent() Descent {
+	if x != nil {
+		return x.Descent
+	}
+	return Descent_DESCENT_NONE
 }
 
 // Move hands those fragments that the owner of Message.fragment owns to destination_site.
@@ -4720,7 +4788,9 @@ type Deliver struct {
 	// Each element is an encoded Transfer.
 	Transfers [][]byte `protobuf:"bytes,2,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	// move_count is the number of the sender's handoffs to the receiver that are in flight.
-	MoveCount     uint32 `protobuf:"varint,3,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	MoveCount uint32 `protobuf:"varint,3,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	// peak_move_count is the recent maximum of that number.
+	PeakMoveCount uint32 `protobuf:"varint,4,opt,name=peak_move_count,json=peakMoveCount,proto3" json:"peak_move_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4772,6 +4842,13 @@ func (x *Deliver) GetTransfers() [][]byte {
 func (x *Deliver) GetMoveCount() uint32 {
 	if x != nil {
 		return x.MoveCount
+	}
+	return 0
+}
+
+func (x *Deliver) GetPeakMoveCount() uint32 {
+	if x != nil {
+		return x.PeakMoveCount
 	}
 	return 0
 }
@@ -5227,7 +5304,8 @@ const file_message_proto_rawDesc = "" +
 	"\vcheck_loans\x187 \x01(\v2\x12.roamfs.CheckLoansH\x00R\n" +
 	"checkLoans\x12+\n" +
 	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
-	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xec\t\n" +
+	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\x9d\n" +
+	"\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -5265,7 +5343,8 @@ const file_message_proto_rawDesc = "" +
 	"relay_node\x18\x8c\x01 \x01(\rR\trelayNode\x12!\n" +
 	"\fwrite_offset\x18n \x01(\x04R\vwriteOffset\x12!\n" +
 	"\fis_contended\x18o \x01(\bR\visContended\x12'\n" +
-	"\aentries\x18x \x03(\v2\r.roamfs.EntryR\aentries\x12*\n" +
+	"\aentries\x18x \x03(\v2\r.roamfs.EntryR\aentries\x12/\n" +
+	"\vdescendants\x18y \x03(\v2\r.roamfs.GrantR\vdescendants\x12*\n" +
 	"\aresolve\x18\x96\x01 \x01(\v2\x0f.roamfs.ResolveR\aresolve\"F\n" +
 	"\x0eHandoffCursors\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x18\n" +
@@ -5483,7 +5562,7 @@ const file_message_proto_rawDesc = "" +
 	"\x0eFindReferences\x12\x18\n" +
 	"\aorphans\x18\x01 \x03(\x06R\aorphans\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12#\n" +
-	"\rlists_writers\x18\x03 \x01(\bR\flistsWriters\"\xd9\x02\n" +
+	"\rlists_writers\x18\x03 \x01(\bR\flistsWriters\"\x84\x03\n" +
 	"\aInspect\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12-\n" +
 	"\vtested_lock\x18\x02 \x01(\v2\f.roamfs.LockR\n" +
@@ -5495,7 +5574,8 @@ const file_message_proto_rawDesc = "" +
 	"\twaited_ns\x18\v \x01(\x03R\bwaitedNs\x12 \n" +
 	"\vsums_slices\x18\x82\x01 \x01(\bR\n" +
 	"sumsSlices\x12&\n" +
-	"\x0flists_all_locks\x18p \x01(\bR\rlistsAllLocks\"u\n" +
+	"\x0flists_all_locks\x18p \x01(\bR\rlistsAllLocks\x12)\n" +
+	"\adescent\x18x \x01(\x0e2\x0f.roamfs.DescentR\adescent\"u\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +
@@ -5546,12 +5626,13 @@ const file_message_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x18\n" +
 	"\aattempt\x18\x05 \x01(\x04R\aattempt\x12\x1a\n" +
-	"\bsequence\x18\x06 \x01(\x04R\bsequence\"m\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\"\x95\x01\n" +
 	"\aDeliver\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x1c\n" +
 	"\ttransfers\x18\x02 \x03(\fR\ttransfers\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\x03 \x01(\rR\tmoveCount\"+\n" +
+	"move_count\x18\x03 \x01(\rR\tmoveCount\x12&\n" +
+	"\x0fpeak_move_count\x18\x04 \x01(\rR\rpeakMoveCount\"+\n" +
 	"\bTransfer\x12\x1f\n" +
 	"\x04rows\x18\x01 \x03(\v2\v.roamfs.RowR\x04rows\"-\n" +
 	"\x03Row\x12\x10\n" +
@@ -5594,7 +5675,11 @@ const file_message_proto_rawDesc = "" +
 	"\vCODE_FENCED\x10\x06\x12\x12\n" +
 	"\x0eCODE_NOT_OWNER\x10\a\x12\r\n" +
 	"\tCODE_BUSY\x10\b\x12\x10\n" +
-	"\fCODE_PENDING\x10\t*w\n" +
+	"\fCODE_PENDING\x10\t*E\n" +
+	"\aDescent\x12\x10\n" +
+	"\fDESCENT_NONE\x10\x00\x12\x17\n" +
+	"\x13DESCENT_DIRECTORIES\x10\x01\x12\x0f\n" +
+	"\vDESCENT_ALL\x10\x02*w\n" +
 	"\rExtentVerdict\x12\x1a\n" +
 	"\x16EXTENT_VERDICT_UNKNOWN\x10\x00\x12\x17\n" +
 	"\x13EXTENT_VERDICT_KEEP\x10\x01\x12\x18\n" +
@@ -5613,203 +5698,206 @@ func file_message_proto_rawDescGZIP() []byte {
 	return file_message_proto_rawDescData
 }
 
-var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_message_proto_goTypes = []any{
 	(Class)(0),               // 0: roamfs.Class
 	(Code)(0),                // 1: roamfs.Code
-	(ExtentVerdict)(0),       // 2: roamfs.ExtentVerdict
-	(*Address)(nil),          // 3: roamfs.Address
-	(*Message)(nil),          // 4: roamfs.Message
-	(*Reply)(nil),            // 5: roamfs.Reply
-	(*HandoffCursors)(nil),   // 6: roamfs.HandoffCursors
-	(*SiteSpace)(nil),        // 7: roamfs.SiteSpace
-	(*Read)(nil),             // 8: roamfs.Read
-	(*Grant)(nil),            // 9: roamfs.Grant
-	(*ReadPage)(nil),         // 10: roamfs.ReadPage
-	(*Mutation)(nil),         // 11: roamfs.Mutation
-	(*Abandoned)(nil),        // 12: roamfs.Abandoned
-	(*Credentials)(nil),      // 13: roamfs.Credentials
-	(*UserNamespace)(nil),    // 14: roamfs.UserNamespace
-	(*IDRange)(nil),          // 15: roamfs.IDRange
-	(*Create)(nil),           // 16: roamfs.Create
-	(*Publish)(nil),          // 17: roamfs.Publish
-	(*TreeRequest)(nil),      // 18: roamfs.TreeRequest
-	(*Link)(nil),             // 19: roamfs.Link
-	(*Remove)(nil),           // 20: roamfs.Remove
-	(*Rename)(nil),           // 21: roamfs.Rename
-	(*LeaseSerial)(nil),      // 22: roamfs.LeaseSerial
-	(*Heartbeat)(nil),        // 23: roamfs.Heartbeat
-	(*NodeHeartbeat)(nil),    // 24: roamfs.NodeHeartbeat
-	(*ShardUsage)(nil),       // 25: roamfs.ShardUsage
-	(*NodeRenewal)(nil),      // 26: roamfs.NodeRenewal
-	(*Usage)(nil),            // 27: roamfs.Usage
-	(*Renewal)(nil),          // 28: roamfs.Renewal
-	(*Expiry)(nil),           // 29: roamfs.Expiry
-	(*Recalls)(nil),          // 30: roamfs.Recalls
-	(*RecallAck)(nil),        // 31: roamfs.RecallAck
-	(*Probe)(nil),            // 32: roamfs.Probe
-	(*FindReferences)(nil),   // 33: roamfs.FindReferences
-	(*Inspect)(nil),          // 34: roamfs.Inspect
-	(*Move)(nil),             // 35: roamfs.Move
-	(*MoveOrder)(nil),        // 36: roamfs.MoveOrder
-	(*CheckLoans)(nil),       // 37: roamfs.CheckLoans
-	(*AuditExtents)(nil),     // 38: roamfs.AuditExtents
-	(*ExtentClaim)(nil),      // 39: roamfs.ExtentClaim
-	(*Origin)(nil),           // 40: roamfs.Origin
-	(*Prepare)(nil),          // 41: roamfs.Prepare
-	(*QueryDecision)(nil),    // 42: roamfs.QueryDecision
-	(*Stage)(nil),            // 43: roamfs.Stage
-	(*CopyEntries)(nil),      // 44: roamfs.CopyEntries
-	(*EntryBatch)(nil),       // 45: roamfs.EntryBatch
-	(*EntryCopy)(nil),        // 46: roamfs.EntryCopy
-	(*Deliver)(nil),          // 47: roamfs.Deliver
-	(*Transfer)(nil),         // 48: roamfs.Transfer
-	(*Row)(nil),              // 49: roamfs.Row
-	(*PullMoves)(nil),        // 50: roamfs.PullMoves
-	(*RevokePin)(nil),        // 51: roamfs.RevokePin
-	(*EnsurePathPinned)(nil), // 52: roamfs.EnsurePathPinned
-	(*FindChildren)(nil),     // 53: roamfs.FindChildren
-	(*ChildLink)(nil),        // 54: roamfs.ChildLink
-	(*Pointer)(nil),          // 55: roamfs.Pointer
-	(*Load)(nil),             // 56: roamfs.Load
-	(*StoredWorkingSet)(nil), // 57: roamfs.StoredWorkingSet
-	(*Resolve)(nil),          // 58: roamfs.Resolve
-	(*SetPin)(nil),           // 59: roamfs.SetPin
-	(*Push)(nil),             // 60: roamfs.Push
-	(*Recover)(nil),          // 61: roamfs.Recover
-	(*LinkEstimate)(nil),     // 62: roamfs.LinkEstimate
-	(*TreeReply)(nil),        // 63: roamfs.TreeReply
-	(*RecoveryReply)(nil),    // 64: roamfs.RecoveryReply
-	(*Entry)(nil),            // 65: roamfs.Entry
-	(*Inode)(nil),            // 66: roamfs.Inode
-	(*SlicePatch)(nil),       // 67: roamfs.SlicePatch
-	(*Operation)(nil),        // 68: roamfs.Operation
-	(*CommitWrite)(nil),      // 69: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 70: roamfs.SetAttributes
-	(*Seal)(nil),             // 71: roamfs.Seal
-	(*FreezeTree)(nil),       // 72: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 73: roamfs.AddReferences
-	(*DetachChildren)(nil),   // 74: roamfs.DetachChildren
-	(*Lock)(nil),             // 75: roamfs.Lock
-	(*Extent)(nil),           // 76: roamfs.Extent
-	(*TransactionID)(nil),    // 77: roamfs.TransactionID
-	(*ParentLink)(nil),       // 78: roamfs.ParentLink
+	(Descent)(0),             // 2: roamfs.Descent
+	(ExtentVerdict)(0),       // 3: roamfs.ExtentVerdict
+	(*Address)(nil),          // 4: roamfs.Address
+	(*Message)(nil),          // 5: roamfs.Message
+	(*Reply)(nil),            // 6: roamfs.Reply
+	(*HandoffCursors)(nil),   // 7: roamfs.HandoffCursors
+	(*SiteSpace)(nil),        // 8: roamfs.SiteSpace
+	(*Read)(nil),             // 9: roamfs.Read
+	(*Grant)(nil),            // 10: roamfs.Grant
+	(*ReadPage)(nil),         // 11: roamfs.ReadPage
+	(*Mutation)(nil),         // 12: roamfs.Mutation
+	(*Abandoned)(nil),        // 13: roamfs.Abandoned
+	(*Credentials)(nil),      // 14: roamfs.Credentials
+	(*UserNamespace)(nil),    // 15: roamfs.UserNamespace
+	(*IDRange)(nil),          // 16: roamfs.IDRange
+	(*Create)(nil),           // 17: roamfs.Create
+	(*Publish)(nil),          // 18: roamfs.Publish
+	(*TreeRequest)(nil),      // 19: roamfs.TreeRequest
+	(*Link)(nil),             // 20: roamfs.Link
+	(*Remove)(nil),           // 21: roamfs.Remove
+	(*Rename)(nil),           // 22: roamfs.Rename
+	(*LeaseSerial)(nil),      // 23: roamfs.LeaseSerial
+	(*Heartbeat)(nil),        // 24: roamfs.Heartbeat
+	(*NodeHeartbeat)(nil),    // 25: roamfs.NodeHeartbeat
+	(*ShardUsage)(nil),       // 26: roamfs.ShardUsage
+	(*NodeRenewal)(nil),      // 27: roamfs.NodeRenewal
+	(*Usage)(nil),            // 28: roamfs.Usage
+	(*Renewal)(nil),          // 29: roamfs.Renewal
+	(*Expiry)(nil),           // 30: roamfs.Expiry
+	(*Recalls)(nil),          // 31: roamfs.Recalls
+	(*RecallAck)(nil),        // 32: roamfs.RecallAck
+	(*Probe)(nil),            // 33: roamfs.Probe
+	(*FindReferences)(nil),   // 34: roamfs.FindReferences
+	(*Inspect)(nil),          // 35: roamfs.Inspect
+	(*Move)(nil),             // 36: roamfs.Move
+	(*MoveOrder)(nil),        // 37: roamfs.MoveOrder
+	(*CheckLoans)(nil),       // 38: roamfs.CheckLoans
+	(*AuditExtents)(nil),     // 39: roamfs.AuditExtents
+	(*ExtentClaim)(nil),      // 40: roamfs.ExtentClaim
+	(*Origin)(nil),           // 41: roamfs.Origin
+	(*Prepare)(nil),          // 42: roamfs.Prepare
+	(*QueryDecision)(nil),    // 43: roamfs.QueryDecision
+	(*Stage)(nil),            // 44: roamfs.Stage
+	(*CopyEntries)(nil),      // 45: roamfs.CopyEntries
+	(*EntryBatch)(nil),       // 46: roamfs.EntryBatch
+	(*EntryCopy)(nil),        // 47: roamfs.EntryCopy
+	(*Deliver)(nil),          // 48: roamfs.Deliver
+	(*Transfer)(nil),         // 49: roamfs.Transfer
+	(*Row)(nil),              // 50: roamfs.Row
+	(*PullMoves)(nil),        // 51: roamfs.PullMoves
+	(*RevokePin)(nil),        // 52: roamfs.RevokePin
+	(*EnsurePathPinned)(nil), // 53: roamfs.EnsurePathPinned
+	(*FindChildren)(nil),     // 54: roamfs.FindChildren
+	(*ChildLink)(nil),        // 55: roamfs.ChildLink
+	(*Pointer)(nil),          // 56: roamfs.Pointer
+	(*Load)(nil),             // 57: roamfs.Load
+	(*StoredWorkingSet)(nil), // 58: roamfs.StoredWorkingSet
+	(*Resolve)(nil),          // 59: roamfs.Resolve
+	(*SetPin)(nil),           // 60: roamfs.SetPin
+	(*Push)(nil),             // 61: roamfs.Push
+	(*Recover)(nil),          // 62: roamfs.Recover
+	(*LinkEstimate)(nil),     // 63: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 64: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 65: roamfs.RecoveryReply
+	(*Entry)(nil),            // 66: roamfs.Entry
+	(*Inode)(nil),            // 67: roamfs.Inode
+	(*SlicePatch)(nil),       // 68: roamfs.SlicePatch
+	(*Operation)(nil),        // 69: roamfs.Operation
+	(*CommitWrite)(nil),      // 70: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 71: roamfs.SetAttributes
+	(*Seal)(nil),             // 72: roamfs.Seal
+	(*FreezeTree)(nil),       // 73: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 74: roamfs.AddReferences
+	(*DetachChildren)(nil),   // 75: roamfs.DetachChildren
+	(*Lock)(nil),             // 76: roamfs.Lock
+	(*Extent)(nil),           // 77: roamfs.Extent
+	(*TransactionID)(nil),    // 78: roamfs.TransactionID
+	(*ParentLink)(nil),       // 79: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
-	3,   // 0: roamfs.Message.from:type_name -> roamfs.Address
-	3,   // 1: roamfs.Message.to:type_name -> roamfs.Address
+	4,   // 0: roamfs.Message.from:type_name -> roamfs.Address
+	4,   // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,   // 2: roamfs.Message.class:type_name -> roamfs.Class
-	55,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
-	5,   // 4: roamfs.Message.reply:type_name -> roamfs.Reply
-	8,   // 5: roamfs.Message.read:type_name -> roamfs.Read
-	11,  // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
-	23,  // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
-	31,  // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
-	34,  // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
-	35,  // 10: roamfs.Message.move:type_name -> roamfs.Move
-	56,  // 11: roamfs.Message.load:type_name -> roamfs.Load
-	57,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
-	10,  // 13: roamfs.Message.read_page:type_name -> roamfs.ReadPage
-	24,  // 14: roamfs.Message.node_heartbeat:type_name -> roamfs.NodeHeartbeat
-	26,  // 15: roamfs.Message.node_renewal:type_name -> roamfs.NodeRenewal
-	30,  // 16: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	32,  // 17: roamfs.Message.probe:type_name -> roamfs.Probe
-	38,  // 18: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	41,  // 19: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	58,  // 20: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	42,  // 21: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	43,  // 22: roamfs.Message.stage:type_name -> roamfs.Stage
-	47,  // 23: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	50,  // 24: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	51,  // 25: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	52,  // 26: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
-	53,  // 27: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	59,  // 28: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	60,  // 29: roamfs.Message.push:type_name -> roamfs.Push
-	33,  // 30: roamfs.Message.find_references:type_name -> roamfs.FindReferences
-	18,  // 31: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	44,  // 32: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
-	46,  // 33: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
-	37,  // 34: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
-	61,  // 35: roamfs.Message.recover:type_name -> roamfs.Recover
+	56,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	6,   // 4: roamfs.Message.reply:type_name -> roamfs.Reply
+	9,   // 5: roamfs.Message.read:type_name -> roamfs.Read
+	12,  // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
+	24,  // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
+	32,  // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
+	35,  // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
+	36,  // 10: roamfs.Message.move:type_name -> roamfs.Move
+	57,  // 11: roamfs.Message.load:type_name -> roamfs.Load
+	58,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
+	11,  // 13: roamfs.Message.read_page:type_name -> roamfs.ReadPage
+	25,  // 14: roamfs.Message.node_heartbeat:type_name -> roamfs.NodeHeartbeat
+	27,  // 15: roamfs.Message.node_renewal:type_name -> roamfs.NodeRenewal
+	31,  // 16: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	33,  // 17: roamfs.Message.probe:type_name -> roamfs.Probe
+	39,  // 18: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	42,  // 19: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	59,  // 20: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	43,  // 21: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	44,  // 22: roamfs.Message.stage:type_name -> roamfs.Stage
+	48,  // 23: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	51,  // 24: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	52,  // 25: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	53,  // 26: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
+	54,  // 27: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	60,  // 28: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	61,  // 29: roamfs.Message.push:type_name -> roamfs.Push
+	34,  // 30: roamfs.Message.find_references:type_name -> roamfs.FindReferences
+	19,  // 31: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
+	45,  // 32: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
+	47,  // 33: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
+	38,  // 34: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
+	62,  // 35: roamfs.Message.recover:type_name -> roamfs.Recover
 	1,   // 36: roamfs.Reply.code:type_name -> roamfs.Code
-	55,  // 37: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	9,   // 38: roamfs.Reply.grants:type_name -> roamfs.Grant
-	28,  // 39: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	2,   // 40: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	55,  // 41: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	54,  // 42: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	62,  // 43: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
-	57,  // 44: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
-	7,   // 45: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	6,   // 46: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	63,  // 47: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	64,  // 48: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	65,  // 49: roamfs.Reply.entries:type_name -> roamfs.Entry
-	58,  // 50: roamfs.Reply.resolve:type_name -> roamfs.Resolve
-	66,  // 51: roamfs.Grant.inode:type_name -> roamfs.Inode
-	65,  // 52: roamfs.Grant.entries:type_name -> roamfs.Entry
-	67,  // 53: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
-	36,  // 54: roamfs.Grant.move_order:type_name -> roamfs.MoveOrder
-	13,  // 55: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	22,  // 56: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
-	12,  // 57: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	22,  // 58: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
-	22,  // 59: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
-	16,  // 60: roamfs.Mutation.create:type_name -> roamfs.Create
-	19,  // 61: roamfs.Mutation.link:type_name -> roamfs.Link
-	20,  // 62: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	21,  // 63: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	68,  // 64: roamfs.Mutation.update:type_name -> roamfs.Operation
-	17,  // 65: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	14,  // 66: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
-	15,  // 67: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
-	15,  // 68: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
-	69,  // 69: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	70,  // 70: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	66,  // 71: roamfs.Create.template:type_name -> roamfs.Inode
-	71,  // 72: roamfs.Publish.seal:type_name -> roamfs.Seal
-	13,  // 73: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	66,  // 74: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	72,  // 75: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	73,  // 76: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	74,  // 77: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	65,  // 78: roamfs.Link.entry:type_name -> roamfs.Entry
-	65,  // 79: roamfs.Remove.entry:type_name -> roamfs.Entry
-	65,  // 80: roamfs.Rename.source:type_name -> roamfs.Entry
-	65,  // 81: roamfs.Rename.target:type_name -> roamfs.Entry
-	27,  // 82: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	25,  // 83: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
-	27,  // 84: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
-	29,  // 85: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	22,  // 86: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	22,  // 87: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	22,  // 88: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	75,  // 89: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	68,  // 90: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	75,  // 91: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	39,  // 92: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	76,  // 93: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	13,  // 94: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	12,  // 95: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	77,  // 96: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	40,  // 97: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	68,  // 98: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	22,  // 99: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	77,  // 100: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	39,  // 101: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	45,  // 102: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
-	46,  // 103: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
-	65,  // 104: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
-	49,  // 105: roamfs.Transfer.rows:type_name -> roamfs.Row
-	78,  // 106: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	65,  // 107: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	56,  // 37: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	10,  // 38: roamfs.Reply.grants:type_name -> roamfs.Grant
+	29,  // 39: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	3,   // 40: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	56,  // 41: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	55,  // 42: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	63,  // 43: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	58,  // 44: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	8,   // 45: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	7,   // 46: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	64,  // 47: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	65,  // 48: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	66,  // 49: roamfs.Reply.entries:type_name -> roamfs.Entry
+	10,  // 50: roamfs.Reply.descendants:type_name -> roamfs.Grant
+	59,  // 51: roamfs.Reply.resolve:type_name -> roamfs.Resolve
+	67,  // 52: roamfs.Grant.inode:type_name -> roamfs.Inode
+	66,  // 53: roamfs.Grant.entries:type_name -> roamfs.Entry
+	68,  // 54: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
+	37,  // 55: roamfs.Grant.move_order:type_name -> roamfs.MoveOrder
+	14,  // 56: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	23,  // 57: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
+	13,  // 58: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	23,  // 59: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
+	23,  // 60: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
+	17,  // 61: roamfs.Mutation.create:type_name -> roamfs.Create
+	20,  // 62: roamfs.Mutation.link:type_name -> roamfs.Link
+	21,  // 63: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	22,  // 64: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	69,  // 65: roamfs.Mutation.update:type_name -> roamfs.Operation
+	18,  // 66: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	15,  // 67: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
+	16,  // 68: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
+	16,  // 69: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
+	70,  // 70: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	71,  // 71: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	67,  // 72: roamfs.Create.template:type_name -> roamfs.Inode
+	72,  // 73: roamfs.Publish.seal:type_name -> roamfs.Seal
+	14,  // 74: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	67,  // 75: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	73,  // 76: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	74,  // 77: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	75,  // 78: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	66,  // 79: roamfs.Link.entry:type_name -> roamfs.Entry
+	66,  // 80: roamfs.Remove.entry:type_name -> roamfs.Entry
+	66,  // 81: roamfs.Rename.source:type_name -> roamfs.Entry
+	66,  // 82: roamfs.Rename.target:type_name -> roamfs.Entry
+	28,  // 83: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	26,  // 84: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
+	28,  // 85: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
+	30,  // 86: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	23,  // 87: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 88: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 89: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	76,  // 90: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	69,  // 91: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	76,  // 92: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	2,   // 93: roamfs.Inspect.descent:type_name -> roamfs.Descent
+	40,  // 94: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	77,  // 95: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	14,  // 96: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	13,  // 97: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	78,  // 98: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	41,  // 99: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	69,  // 100: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	23,  // 101: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	78,  // 102: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	40,  // 103: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	46,  // 104: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
+	47,  // 105: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
+	66,  // 106: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
+	50,  // 107: roamfs.Transfer.rows:type_name -> roamfs.Row
+	79,  // 108: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	66,  // 109: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -5883,7 +5971,7 @@ func file_message_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -440,6 +440,13 @@ func (m *Reply) CloneVT() *Reply {
 		}
 		r.Entries = tmpContainer
 	}
+	if rhs := m.Descendants; rhs != nil {
+		tmpContainer := make([]*Grant, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Descendants = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1367,6 +1374,7 @@ func (m *Inspect) CloneVT() *Inspect {
 	r.WaitedNs = m.WaitedNs
 	r.SumsSlices = m.SumsSlices
 	r.ListsAllLocks = m.ListsAllLocks
+	r.Descent = m.Descent
 	if rhs := m.Fragments; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1661,6 +1669,7 @@ func (m *Deliver) CloneVT() *Deliver {
 	r := new(Deliver)
 	r.FirstSequence = m.FirstSequence
 	r.MoveCount = m.MoveCount
+	r.PeakMoveCount = m.PeakMoveCount
 	if rhs := m.Transfers; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -2930,6 +2939,20 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe0
+	}
+	if len(m.Descendants) > 0 {
+		for iNdEx := len(m.Descendants) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Descendants[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xca
+		}
 	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
@@ -5796,6 +5819,13 @@ func (m *Inspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Descent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Descent))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ListsAllLocks {
 		i--
 		if m.ListsAllLocks {
@@ -6563,6 +6593,11 @@ func (m *Deliver) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PeakMoveCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakMoveCount))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.MoveCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveCount))
@@ -7585,6 +7620,12 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if len(m.Entries) > 0 {
 		for _, e := range m.Entries {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Descendants) > 0 {
+		for _, e := range m.Descendants {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -8633,6 +8674,9 @@ func (m *Inspect) SizeVT() (n int) {
 	if m.ListsAllLocks {
 		n += 3
 	}
+	if m.Descent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Descent))
+	}
 	if m.SumsSlices {
 		n += 3
 	}
@@ -8908,6 +8952,9 @@ func (m *Deliver) SizeVT() (n int) {
 	}
 	if m.MoveCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoveCount))
+	}
+	if m.PeakMoveCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeakMoveCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11706,6 +11753,40 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Entries = append(m.Entries, &Entry{})
 			if err := m.Entries[len(m.Entries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 121:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Descendants", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Descendants = append(m.Descendants, &Grant{})
+			if err := m.Descendants[len(m.Descendants)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -17679,6 +17760,25 @@ func (m *Inspect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListsAllLocks = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Descent", wireType)
+			}
+			m.Descent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Descent |= Descent(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SumsSlices", wireType)
@@ -19328,6 +19428,25 @@ func (m *Deliver) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MoveCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakMoveCount", wireType)
+			}
+			m.PeakMoveCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakMoveCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -22715,6 +22834,40 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Entries = append(m.Entries, &Entry{})
 			if err := m.Entries[len(m.Entries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 121:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Descendants", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Descendants = append(m.Descendants, &Grant{})
+			if err := m.Descendants[len(m.Descendants)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -28667,6 +28820,25 @@ func (m *Inspect) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ListsAllLocks = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Descent", wireType)
+			}
+			m.Descent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Descent |= Descent(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SumsSlices", wireType)
@@ -30319,6 +30491,25 @@ func (m *Deliver) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MoveCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakMoveCount", wireType)
+			}
+			m.PeakMoveCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakMoveCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
