@@ -9,8 +9,13 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// maxGatherExtents is the number of extents that one AdoptExtents operation covers, at most 1 GiB.
-const maxGatherExtents = 64
+const (
+	// maxGatherExtents is the number of extents that one AdoptExtents operation covers, at most 1 GiB.
+	maxGatherExtents = 64
+	// These parts of one file, and files of one request, are copied at once, so that the link is not idle between them.
+	maxGatheredPartCount = 3
+	maxGatheredFileCount = 8
+)
 
 // extentGatherer makes this site the owner of its files' extents.
 type extentGatherer struct {
@@ -44,23 +49,29 @@ func (gatherer *extentGatherer) gatherFile(file uint64) (failure *pb.Reply) {
 		return failure
 	}
 	defer gatherer.stagingCounts.markExtents(foreign...)()
-	for extents := range slices.Chunk(foreign, maxGatherExtents) {
+	var stagingFailure *pb.Reply
+	parts := slices.Collect(slices.Chunk(foreign, maxGatherExtents))
+	failure = gatherer.runPipelined(len(parts), maxGatheredPartCount, func(index int) *pb.Reply {
+		extents := parts[index]
 		if site := extents[0].Site; gatherer.peers.isUnreachable(site) {
 			return makeRefusal("%s has extents of %s: %s", gatherer.formatSites(site), fragment.Format(file), gatherer.peers.describeSilence(site))
 		}
 		if failure := gatherer.stager.stageExtents(makeClaims(file, 0, extents), pb.Class_CLASS_MIGRATION); failure != nil {
-			if gatherer.view.GetHeader(file).GetEpoch() != inode.Epoch {
-				return nil // The file has left, and its next owner may have freed the extents.
-			}
-			gatherer.backoff.recordMoveFailure(file, failure)
+			stagingFailure = failure
 			return failure
 		}
-		if failure := gatherer.adoptExtents(file, &pb.AdoptExtents{Extents: extents, Epoch: inode.Epoch}); failure != nil {
-			return failure
-		}
+		return gatherer.adoptExtents(file, &pb.AdoptExtents{Extents: extents, Epoch: inode.Epoch})
+	})
+	switch {
+	case failure == nil:
+		gatherer.backoff.clearMoveFailure(file)
+	case stagingFailure == nil:
+	case gatherer.view.GetHeader(file).GetEpoch() != inode.Epoch:
+		return nil // The file has left, and its next owner may have freed the extents.
+	default:
+		gatherer.backoff.recordMoveFailure(file, stagingFailure)
 	}
-	gatherer.backoff.clearMoveFailure(file)
-	return nil
+	return failure
 }
 
 // adoptExtents with no extents ends the request to gather those of file.

@@ -15,8 +15,10 @@ const (
 	// One Stage request covers about this much, so that releases start while later files are copied.
 	maxStageBytes = 64 << 20
 	maxStageMoves = 512
-	// maxConcurrentStages applies per peer.
-	maxConcurrentStages = 3
+	// A Stage request lasts for several round trips, so those to one peer cover stagedRoundTrips of its link.
+	stagedRoundTrips    = 6
+	minConcurrentStages = 3
+	maxConcurrentStages = 16
 	// maxMoveCount bounds the handoffs of one leader. Further ones are requested again later.
 	maxMoveCount = 1 << 18
 	// moveRetryDelay slows down a caller that waits for fragments which cannot move yet.
@@ -174,10 +176,18 @@ func (handoffs *handoffManager) queueStaging(channel *channel, attempts ...*move
 	if len(attempts) == 1 && attempts[0].endDraining != nil {
 		handoffs.prioritizeMove(attempts[0]) // Transactions on its directory wait until its release.
 	}
-	for ; channel.stagerCount < min(maxConcurrentStages, len(channel.unstaged)); channel.stagerCount++ {
+	handoffs.startStagers(channel)
+}
+
+// startStagers adds the tasks that the queue and the measured capacity of the link call for.
+func (handoffs *handoffManager) startStagers(channel *channel) {
+	windowBytes := stagedRoundTrips * channel.roundTripTime.Seconds() * float64(handoffs.config.GetSendRate(channel.site))
+	maxCount := min(max(int(windowBytes/maxStageBytes), minConcurrentStages), maxConcurrentStages)
+	for ; channel.stagerCount < min(maxCount, len(channel.unstaged)); channel.stagerCount++ {
 		handoffs.scheduler.Go(func() {
 			for len(channel.unstaged) > 0 {
 				if handoffs.stageBatch(channel, &channel.unstaged); len(channel.unstaged) > 0 {
+					handoffs.startStagers(channel)
 					handoffs.scheduler.Yield()
 				}
 			}

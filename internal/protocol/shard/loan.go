@@ -37,11 +37,12 @@ func (placer *placer) returnLoans() {
 // gatherExtents copies the extents that files left behind when they moved here.
 func (placer *placer) gatherExtents() {
 	scanBatches(placer.view.ListGatherRequests, func(files []uint64) {
-		for _, file := range files {
-			if !placer.backoff.isBackingOff(file) && getLender(placer.view.GetHeader(file)) == 0 {
-				placer.gatherer.keepFragment(file)
+		placer.runPipelined(len(files), maxGatheredFileCount, func(index int) *pb.Reply {
+			if file := files[index]; !placer.backoff.isBackingOff(file) && getLender(placer.view.GetHeader(file)) == 0 {
+				placer.gatherer.keepFragment(file) // It records a failure, and the other files go on.
 			}
-		}
+			return nil
+		})
 		placer.scheduler.Yield()
 	})
 }

@@ -113,10 +113,9 @@ func (placer *placer) waitForInstalledFragments(command *pb.Move, owned []*pb.Re
 	if failure := placer.gatherer.keepLoans(owned); failure != nil {
 		return failure
 	}
-	for _, candidate := range owned {
-		if failure := placer.gatherer.gatherFile(candidate.Fragment); failure != nil {
-			return failure
-		}
+	failure = placer.runPipelined(len(owned), maxGatheredFileCount, func(index int) *pb.Reply { return placer.gatherer.gatherFile(owned[index].Fragment) })
+	if failure != nil {
+		return failure
 	}
 	slices.Sort(parents)
 	_, failure = placer.pins.ensurePathsPinned(slices.Compact(parents))

@@ -55,6 +55,20 @@ func scanBatches(list func(after uint64, limit int) []uint64, visit func(ids []u
 	}
 }
 
+// runPipelined calls run for the indices below count, in order and on up to taskCount tasks. It starts none after the first failure.
+func (term *termContext) runPipelined(count, taskCount int, run func(index int) (failure *pb.Reply)) (failure *pb.Reply) {
+	nextIndex := 0
+	term.scheduler.RunAll(min(count, taskCount), func(int) {
+		for nextIndex < count && failure == nil {
+			nextIndex++
+			if result := run(nextIndex - 1); failure == nil {
+				failure = result
+			}
+		}
+	})
+	return failure
+}
+
 // isValidID reports whether id can be a fragment of this shard.
 func (term *termContext) isValidID(id uint64) bool {
 	return fragment.GetShard(id) == term.config.Shard && fragment.GetHome(id) != 0

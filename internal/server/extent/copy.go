@@ -28,7 +28,7 @@ func (service *Service) CopySlices(ctx context.Context, sources []*pb.Slice, cla
 		return fmt.Errorf("%w: extent %v has length %d, but sources have %d bytes", extentrpc.ErrInvalid, block.GetID(claim.Extent), claim.Extent.Length, length)
 	}
 	return service.runUnlessClosed(ctx, func(ctx context.Context) error {
-		return visitClaimsWithBudget(ctx, service.moveBytes, []*pb.ExtentClaim{claim}, func(ctx context.Context, claim *pb.ExtentClaim) error {
+		return visitClaimsWithBudget(ctx, service.moveBytes.Weighted, []*pb.ExtentClaim{claim}, func(ctx context.Context, claim *pb.ExtentClaim) error {
 			data := make([]byte, length)
 			if err := service.readSlices(ctx, sources, data); err != nil {
 				return err

@@ -20,8 +20,7 @@ import (
 const (
 	// maxFetchBlockCount limits one WAN request, so that the first bytes of a range are served early.
 	maxFetchBlockCount = 4
-	// maxFetchBytes limits the requested bytes of each class. It is more than three times the
-	// bandwidth-delay product of 1 Gbit/s and 150 ms.
+	// maxFetchBytes limits the bytes that have been received and wait for the cache's disk.
 	maxFetchBytes = 64 << 20
 	// minBudgetWeight makes a budget of bytes also bound the number of small operations.
 	minBudgetWeight = 16 << 10
@@ -35,7 +34,7 @@ const (
 type fetcher struct {
 	service *Service
 	// budgets has one element per class, so a demand read never waits for the budget of a prefetch.
-	budgets [pb.Class_CLASS_SPECULATIVE + 1]*semaphore.Weighted
+	budgets [pb.Class_CLASS_SPECULATIVE + 1]*linkWindow
 	// uncachedBytes bounds the blocks that have been served but not yet written to the cache.
 	uncachedBytes *semaphore.Weighted
 	// admissions has, by purpose, the queue of the fetches that need space in the cache.
@@ -83,7 +82,7 @@ type piece struct {
 func newFetcher(service *Service) *fetcher {
 	created := &fetcher{service: service, uncachedBytes: semaphore.NewWeighted(maxFetchBytes), fetches: map[block.ID][]*fetch{}}
 	for class := range created.budgets {
-		created.budgets[class] = semaphore.NewWeighted(maxFetchBytes)
+		created.budgets[class] = newLinkWindow()
 	}
 	for purpose := range created.admissions {
 		created.admissions[purpose] = semaphore.NewWeighted(1)
@@ -236,6 +235,7 @@ func (fetcher *fetcher) startFetchLocked(read *pb.ExtentRead, blocks block.Range
 		}
 		if started.isFromWAN {
 			service.counters.wanFetchedBytes.Add(int64(len(started.run.Data)))
+			service.recordArrival(fetcher.budgets[class], extent.Site, len(started.run.Data))
 		}
 		fetcher.finishFetch(started, release)
 	})

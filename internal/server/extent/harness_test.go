@@ -305,6 +305,8 @@ type testGateway struct{ cluster *testCluster }
 
 func (testGateway) HandleCalls(transport.Service, gateway.CallHandler) {}
 
+func (testGateway) GetRoundTripTime(uint32) time.Duration { return 0 }
+
 func (wan testGateway) CallWithPriority(ctx context.Context, site uint32, priority *gateway.Priority, _ transport.Service, request []byte) ([]byte, error) {
 	wan.cluster.wanCallCount.Add(1)
 	if hook := wan.cluster.onWANCall.Load(); hook != nil {

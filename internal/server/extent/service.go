@@ -113,8 +113,9 @@ type Service struct {
 	// recordBudgets has a *recordBudget per node, so that a slow node does not cost the others their records.
 	recordBudgets sync.Map
 
-	// These bound the whole extents in memory. A save never waits for the budget of a move or a compaction.
-	saveBytes, moveBytes, repairBytes *semaphore.Weighted
+	// These bound the whole extents in memory, during their WAN reads and fsyncs. A save never waits for the budget of a move or a compaction.
+	saveBytes, moveBytes *linkWindow
+	repairBytes          *semaphore.Weighted
 
 	restores singleflight.Group
 	drops    dropTracker
@@ -137,8 +138,8 @@ func OpenService(config ServiceConfig) (*Service, error) {
 		lag:         lagTracker{copiedVersions: map[siblingLog]uint64{}},
 		drops:       dropTracker{dropCounts: map[uint32]uint64{}, shardDrops: map[uint32]*shardDrop{}},
 		polls:       map[uint32]*siblingPoll{},
-		saveBytes:   semaphore.NewWeighted(maxStageBytes),
-		moveBytes:   semaphore.NewWeighted(maxStageBytes),
+		saveBytes:   newLinkWindow(),
+		moveBytes:   newLinkWindow(),
 		repairBytes: semaphore.NewWeighted(maxRepairBytes),
 	}
 	if err := service.openStorage(); err != nil {

@@ -13,10 +13,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
-// maxStageBytes bounds the extents that a node holds in memory for saves, and separately those for background
-// calls of Stage and for CopySlices. An extent is held during its WAN read and its fsyncs.
-const maxStageBytes = 64 << 20
-
 // Stage makes extents durable on a majority of their replicas at this site, and exempts those
 // replicas from earlier audits. It transfers only the bytes that the site has neither as replicas
 // nor in its cache, from Extent.site. It is idempotent. In a background class, which no save
@@ -34,7 +30,7 @@ func (service *Service) Stage(ctx context.Context, claims []*pb.ExtentClaim, cla
 		if extentrpc.IsBackground(class) {
 			budget = service.moveBytes
 		}
-		return visitClaimsWithBudget(ctx, budget, missing, func(ctx context.Context, claim *pb.ExtentClaim) error {
+		return visitClaimsWithBudget(ctx, budget.Weighted, missing, func(ctx context.Context, claim *pb.ExtentClaim) error {
 			run := newWholeRun(claim.Extent)
 			if err := service.client.ReadBlocks(ctx, claim.Extent, run.GetRange(), class, run.CopyFrom); err != nil {
 				return err
@@ -46,6 +42,7 @@ func (service *Service) Stage(ctx context.Context, claims []*pb.ExtentClaim, cla
 			if _, err := service.client.PutRun(ctx, put, run); err != nil {
 				return err
 			}
+			service.recordArrival(budget, claim.Extent.Site, len(run.Data))
 			service.counters.stagedBytes.Add(int64(len(run.Data)))
 			return nil
 		})

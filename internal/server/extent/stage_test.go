@@ -83,7 +83,7 @@ func TestStageForSaveDoesNotWaitForMoves(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 2, nil)
 	service, extent := cluster.sites[2].getService(4), cluster.sites[1].putExtent(200_000)
-	requireError(t, service.moveBytes.Acquire(t.Context(), maxStageBytes), nil)
+	requireError(t, service.moveBytes.Acquire(t.Context(), minWindowBytes), nil)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	requireError(t, service.Stage(ctx, getClaims([]testExtent{extent}), pb.Class_CLASS_DEMAND), nil)

@@ -50,7 +50,7 @@ func (service *Service) putMissingReplicas(ctx context.Context, claims []*pb.Ext
 			needed = append(needed, missing[index])
 		}
 	}
-	return visitClaimsWithBudget(ctx, service.moveBytes, needed, func(ctx context.Context, claim *pb.ExtentClaim) error {
+	return visitClaimsWithBudget(ctx, service.moveBytes.Weighted, needed, func(ctx context.Context, claim *pb.ExtentClaim) error {
 		run := newWholeRun(claim.Extent)
 		switch err := service.readReplica(claim.Extent, run); {
 		case errors.Is(err, extentrpc.ErrCorrupt):

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
@@ -25,6 +26,12 @@ const locateTimeout = 700 * time.Millisecond
 type Gateway interface {
 	CallWithPriority(ctx context.Context, site uint32, priority *gateway.Priority, service transport.Service, request []byte) ([]byte, error)
 	HandleCalls(service transport.Service, handler gateway.CallHandler)
+	GetRoundTripTime(site uint32) time.Duration
+}
+
+// recordArrival counts byteCount from site in window.
+func (service *Service) recordArrival(window *linkWindow, site uint32, byteCount int) {
+	window.recordArrival(int64(byteCount), service.config.Gateway.GetRoundTripTime(site), clock.Now())
 }
 
 // handleWANCall is the gateway.CallHandler of transport.ServiceExtent.

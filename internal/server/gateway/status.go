@@ -60,3 +60,14 @@ func (g *Gateway) GetSendRate(site uint32) int64 {
 	defer l.mutex.Unlock()
 	return l.selectEgress().rate
 }
+
+// GetRoundTripTime returns LinkStatus.RoundTripTime of the link to site, or 0 for an unknown site.
+func (g *Gateway) GetRoundTripTime(site uint32) time.Duration {
+	l := g.getLinks()[site]
+	if l == nil {
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.selectEgress().direct.roundTripTime
+}

@@ -1,0 +1,27 @@
+package extent
+
+import (
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+)
+
+func TestLinkWindowFollowsTheLink(t *testing.T) {
+	const roundTripTime = 150 * time.Millisecond
+	window, now := newLinkWindow(), clock.Instant(0)
+	for _, bitRate := range []float64{1e8, 1e10, 1e9} {
+		product := int64(bitRate / 8 * roundTripTime.Seconds())
+		for range 64 {
+			now = now.Add(roundTripTime)
+			window.recordArrival(min(window.size/2, product), roundTripTime, now) // Bytes stay in the window for two round trips.
+		}
+		if window.size < 3*product || window.size > max(5*product, minWindowBytes) {
+			t.Errorf("at %g bit/s, the window has %d bytes for a bandwidth-delay product of %d", bitRate, window.size, product)
+		}
+		if !window.TryAcquire(window.size) || window.TryAcquire(1) {
+			t.Fatalf("the semaphore does not admit exactly %d bytes", window.size)
+		}
+		window.Release(window.size)
+	}
+}
