@@ -18,8 +18,8 @@ import (
 const (
 	minEntriesPerSecond = 10_000
 	minLinkPercent      = 80
-	// settlingDelay lets the write leases of a new tree end.
-	settlingDelay = 2 * time.Second
+	// writeLeaseDelay lets the write leases of a new tree end.
+	writeLeaseDelay = 2 * time.Second
 	// sampledFileCount files of a tree are checked after a command.
 	sampledFileCount = 256
 )
@@ -130,7 +130,7 @@ func (e *environment) measureMoveCase(ctx context.Context, c moveCase, options M
 	if err := built.writeFiles(ctx, source); err != nil {
 		return result, err
 	}
-	time.Sleep(settlingDelay)
+	time.Sleep(writeLeaseDelay)
 	location, err := e.Program.LocateSubtree(ctx, source)
 	if err != nil {
 		return result, err

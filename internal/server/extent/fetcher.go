@@ -219,7 +219,7 @@ func (fetcher *fetcher) visitPieces(ctx context.Context, pieces []piece, visit f
 }
 
 func (fetcher *fetcher) startFetchLocked(read *pb.ExtentRead, blocks block.Range) *fetch {
-	service, id := fetcher.service, block.GetID(read.Extent)
+	service, id, budget := fetcher.service, block.GetID(read.Extent), fetcher.budgets[read.Class]
 	ctx, cancel := context.WithCancel(service.ctx)
 	started := &fetch{
 		extent: read.Extent, excerpt: read.Excerpt, blocks: blocks, priority: gateway.NewPriority(read.Class), cancel: cancel,
@@ -235,7 +235,7 @@ func (fetcher *fetcher) startFetchLocked(read *pb.ExtentRead, blocks block.Range
 		}
 		if started.isFromWAN {
 			service.counters.wanFetchedBytes.Add(int64(len(started.run.Data)))
-			service.recordArrival(fetcher.budgets[class], extent.Site, len(started.run.Data))
+			service.recordArrival(budget, started.extent.Site, len(started.run.Data))
 		}
 		fetcher.finishFetch(started, release)
 	})
