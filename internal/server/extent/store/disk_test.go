@@ -72,7 +72,8 @@ func (test *diskTest) maintainDisks() {
 			requireError(test.t, test.MaintainDisk(test.t.Context(), index), nil)
 		}
 	}
-	requireError(test.t, errors.Join(test.QueueOfflineReplicas(test.t.Context()), test.Reclaim()), nil)
+	// Reclaim is first, because it may be the first write to a broken disk.
+	requireError(test.t, errors.Join(test.Reclaim(), test.QueueOfflineReplicas(test.t.Context())), nil)
 }
 
 func makeDiskTestExtent(sequence uint64) (*pb.ExtentClaim, block.Run) {
