@@ -64,7 +64,7 @@ func (l Launcher) RunSeal(ctx context.Context, options SealOptions) (*SealReport
 	report := &SealReport{Verdicts: Verdicts{Scenario: "seal"}, Seconds: map[string]float64{}}
 	err := l.runWithClients(ctx, "", sim.NewTopology(2), func(c *clientCluster) error {
 		run := &sealRun{c, newFileSet("/tree", options.FileCount, sealedFilesPerDirectory, options.Seed, drawAssetLength), report}
-		for _, phase := range []func(context.Context) error{run.measureSeals, run.measureCopy, run.measureReclamation} {
+		for _, phase := range []func(context.Context) error{run.createTree, run.measureLiveSnapshot, run.measureSeals, run.measureCopy, run.measureReclamation} {
 			if err := phase(ctx); err != nil {
 				return err
 			}
@@ -98,11 +98,12 @@ func (r *sealRun) countExtentBytes(ctx context.Context) (byteCounts [2]uint64, e
 	return byteCounts, err
 }
 
-func (r *sealRun) measureSeals(ctx context.Context) error {
+func (r *sealRun) createTree(ctx context.Context) error {
 	r.reportProgress("Writing %d files at %s", len(r.set.files), sourceSite)
-	if err := r.createSets(ctx, sourceSite, r.set); err != nil {
-		return err
-	}
+	return r.createSets(ctx, sourceSite, r.set)
+}
+
+func (r *sealRun) measureSeals(ctx context.Context) error {
 	var inlineBytes uint64
 	for index := range r.set.files {
 		if length := r.set.files[index].length; length <= fragment.MaxInlineLength {

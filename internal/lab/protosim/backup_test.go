@@ -128,7 +128,7 @@ var backupCommands = map[string]backupCommand{
 		user.sealTree(fixture.library, subject{fragment.RootID, "library"}, 1<<2)
 	}},
 	"copy": {paths: []string{"library/oak"}, run: func(fixture *backupFixture, user *mount) {
-		_ = sealedtree.AddCopies(treeCluster{user, fixture.root}, nil, fixture.root, 1<<3)
+		_ = sealedtree.AddCopies(treeCluster{mount: user, source: fixture.root}, nil, fixture.root, 1<<3)
 	}},
 	"unseal": {paths: []string{"library/oak"}, endsBackup: true, run: func(fixture *backupFixture, user *mount) {
 		user.unsealTree(fixture.name, unsealWithoutHolds)
@@ -277,7 +277,7 @@ func TestSecondRecoveryKeepsACopyThatWasAddedAfterTheFirst(t *testing.T) {
 		sim.recoverFromLoss(1)
 		user := sim.startMount(3, largeCacheBytes)
 		user.runTask(func() {
-			sim.requireSuccess(sealedtree.AddCopies(treeCluster{user, started.root}, nil, started.root, 1<<3))
+			sim.requireSuccess(sealedtree.AddCopies(treeCluster{mount: user, source: started.root}, nil, started.root, 1<<3))
 			user.waitForCopies(started.root)
 		})
 		sim.recoverFromLoss(2)
@@ -326,7 +326,7 @@ func TestCopyAtTheOwnerGetsASecondSite(t *testing.T) {
 			owner.runTask(func() {
 				if isAddedLater {
 					root = owner.sealTree(started.source, name, 0)
-					sim.requireSuccess(sealedtree.AddCopies(treeCluster{owner, root}, nil, root, 1<<1))
+					sim.requireSuccess(sealedtree.AddCopies(treeCluster{mount: owner, source: root}, nil, root, 1<<1))
 				} else {
 					root = owner.sealTree(started.source, name, 1<<1)
 				}
@@ -346,7 +346,7 @@ func TestSnapshotOfARestoredTreeCopiesNothing(t *testing.T) {
 		user := sim.startMount(3, largeCacheBytes)
 		user.runTask(func() {
 			options := sealedtree.SealOptions{Source: started.library, Directory: started.target, Name: "snapshot"}
-			_, err := sealedtree.Seal(treeCluster{user, started.library}, options)
+			_, err := sealedtree.Seal(treeCluster{mount: user, source: started.library}, options)
 			sim.requireSuccess(err)
 		})
 		if shares := sim.findStored("target/snapshot").GetSeal().GetShares(); len(shares) != 1 || shares[0].Site != 2 || shares[0].ExtentCount != 2 {
@@ -364,7 +364,7 @@ func TestSealAbsorbsNoTreeThatGetsACopy(t *testing.T) {
 			var inner uint64
 			owner.runTask(func() { inner = owner.sealTree(started.source, subject{started.source, "inner"}, 0) })
 			var err error
-			addCopies := func() { err = sealedtree.AddCopies(treeCluster{owner, inner}, nil, inner, 1<<1|1<<2) }
+			addCopies := func() { err = sealedtree.AddCopies(treeCluster{mount: owner, source: inner}, nil, inner, 1<<1|1<<2) }
 			if stepCount == 0 {
 				owner.runTask(addCopies)
 			}
@@ -388,7 +388,7 @@ func TestCopyCommandStartsNothingIfASiteIsCutOff(t *testing.T) {
 		owner.runTask(func() {
 			root := owner.sealTree(started.source, subject{fragment.RootID, "snapshot"}, 0)
 			cutSite(sim.getSite(3))
-			err := sealedtree.AddCopies(treeCluster{owner, root}, nil, root, 1<<2|1<<3)
+			err := sealedtree.AddCopies(treeCluster{mount: owner, source: root}, nil, root, 1<<2|1<<3)
 			if references := sim.getSite(2).groups[0].view.ListHeldReferences(root, nil, 1); err == nil || len(references) > 0 {
 				sim.reportViolation("the command ended with %v and site 2 has %v, expected an error and no reference", err, references)
 			}
@@ -443,7 +443,7 @@ func TestCopyOfAnIncompleteTreeTakesTheRestAndFails(t *testing.T) {
 		user.runTask(func() {
 			advance := &pb.TreeRequest{Kind: &pb.TreeRequest_AdvanceCopies{AdvanceCopies: true}}
 			_, waitErr := user.session.Call(t.Context(), &pb.Message{Fragment: root, Body: &pb.Message_TreeRequest{TreeRequest: advance}})
-			if addErr := sealedtree.AddCopies(treeCluster{user, root}, nil, root, 1<<1); !errors.Is(waitErr, syscall.EIO) || !errors.Is(addErr, syscall.EIO) {
+			if addErr := sealedtree.AddCopies(treeCluster{mount: user, source: root}, nil, root, 1<<1); !errors.Is(waitErr, syscall.EIO) || !errors.Is(addErr, syscall.EIO) {
 				sim.reportViolation("waiting gives %v and adding a copy %v, expected EIO", waitErr, addErr)
 			}
 		})
@@ -463,7 +463,7 @@ func TestCopyWithoutSpaceBacksOffUntilItsCommandIsRepeated(t *testing.T) {
 		}
 		copySite.stageError = nil
 		if duration := owner.measureTask(func() {
-			sim.requireSuccess(sealedtree.AddCopies(treeCluster{owner, root}, nil, root, 1<<3))
+			sim.requireSuccess(sealedtree.AddCopies(treeCluster{mount: owner, source: root}, nil, root, 1<<3))
 			owner.waitForCopies(root)
 		}); duration > 5*time.Second {
 			sim.reportViolation("the repeated command took %v", duration)

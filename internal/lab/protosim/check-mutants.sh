@@ -159,6 +159,21 @@ check_mutant lost-pin-holder RecoveryFromSiteLoss 'recovery keeps failing' \
 check_mutant freeze RandomSealing 'differs from its source|has been replaced' \
   protocol/state/freeze.go 'return IsFrozen(inode) && inode.Freeze.Draft != operation.Draft && changesTree(operation)' 'return false'
 
+check_mutant snapshot-change-log SnapshotOfBusyTree 'differs from its source' \
+  protocol/shard/propose.go 'term.recordCapturedChanges(result.Fragments)' ''
+
+check_mutant snapshot-intent SnapshotBesideRename 'differs from its source' \
+  protocol/shard/executor.go 'executor.recordCapturedChanges([]uint64{request.Fragment})' ''
+
+check_mutant snapshot-lost-watch SnapshotOfBusyTree 'differs from its source' \
+  protocol/sealedtree/capture.go 'reader.unread[id] = true
+		}
+	}
+}' '_ = id
+		}
+	}
+}'
+
 check_mutant retired-freeze RandomSealing 'has been replaced' \
   protocol/state/freeze.go 'command.IsSealed && inode.Freeze.IsFinal' 'false'
 

@@ -34,7 +34,7 @@ func TestCopyTakesNoSpaceUntilItIsRecorded(t *testing.T) {
 			var root uint64
 			owner.runTask(func() {
 				root = owner.sealTree(started.source, name, 0)
-				_ = sealedtree.AddCopies(unrecordingCluster{treeCluster{owner, root}}, nil, root, 1<<2|1<<3)
+				_ = sealedtree.AddCopies(unrecordingCluster{treeCluster{mount: owner, source: root}}, nil, root, 1<<2|1<<3)
 			})
 			hasReplica := func() bool {
 				return slices.ContainsFunc(sim.model.sealed[root].extents, func(extent *pb.Extent) bool { return sim.extents.getReplica(3, extent) != nil })
@@ -46,7 +46,9 @@ func TestCopyTakesNoSpaceUntilItIsRecorded(t *testing.T) {
 				sim.reportViolation("after the failed command, hasReplica is %t and hasReference %t, expected only a reference", hasReplica(), hasReference())
 			}
 			if isRepeated {
-				owner.runTask(func() { sim.requireSuccess(sealedtree.AddCopies(treeCluster{owner, root}, nil, root, 1<<2|1<<3)) })
+				owner.runTask(func() {
+					sim.requireSuccess(sealedtree.AddCopies(treeCluster{mount: owner, source: root}, nil, root, 1<<2|1<<3))
+				})
 				sim.waitUntil("site 3 has the copy", 10*time.Second, hasReplica)
 				return
 			}

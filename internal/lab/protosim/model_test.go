@@ -86,6 +86,8 @@ type mutationRecord struct {
 	hasFailed                       bool
 	// treeSource is set in the mutations of a seal or an unseal, which keep no lease. It is the tree that they reproduce.
 	treeSource uint64
+	// snapshotTick is that of treeCluster.
+	snapshotTick uint64
 }
 
 func newModel(sim *simulation) *model {
@@ -202,7 +204,7 @@ func (model *model) applyMutation(applied *mutationRecord) {
 			model.applyRestore(applied.created, template.Size, kind.Create.InlineContent, nil)
 		}
 	case *pb.Mutation_Publish:
-		model.applyPublish(kind.Publish, applied.treeSource)
+		model.applyPublish(kind.Publish, applied.treeSource, applied.snapshotTick)
 	case *pb.Mutation_Link:
 		if !model.isLinked(kind.Link.Entry.Child) {
 			model.sim.reportViolation("hard link to the unlinked %s", fragment.Format(kind.Link.Entry.Child))
@@ -267,7 +269,7 @@ func (model *model) applyUpdate(applied *mutationRecord, update *pb.Operation) {
 	case attributes != nil && attributes.Mode != nil:
 		edited := model.editFragment(id)
 		edited.mode = edited.mode&syscall.S_IFMT | attributes.GetMode()
-	case attributes != nil || update.GetAcquireWrite().GetTruncate():
+	case attributes != nil && attributes.Size != nil || update.GetAcquireWrite().GetTruncate():
 		edited := model.editFragment(id)
 		edited.size, edited.records = 0, nil
 	case update.GetSetLock() != nil:

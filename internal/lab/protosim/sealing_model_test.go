@@ -1,6 +1,7 @@
 package protosim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -72,15 +73,32 @@ func describeNode(mode uint32, size uint64, records []record, children []string)
 
 // describeTree returns the names, modes and content at and below id.
 func (model *model) describeTree(id uint64) string {
+	return model.describeTreeAt(id, model.sim.lastTick)
+}
+
+func (model *model) describeTreeAt(id, tick uint64) string {
 	if tree := model.sealed[id]; tree != nil {
 		return tree.description
 	}
+	history := model.fragments[id].history
+	nextIndex, _ := slices.BinarySearchFunc(history, tick+1, func(state *snapshot, tick uint64) int { return cmp.Compare(state.tick, tick) })
+	state := history[max(nextIndex-1, 0)]
 	var children []string
-	current := model.getCurrent(id)
-	for _, name := range slices.Sorted(maps.Keys(current.entries)) {
-		children = append(children, name+model.describeTree(current.entries[name]))
+	for _, name := range slices.Sorted(maps.Keys(state.entries)) {
+		children = append(children, name+model.describeTreeAt(state.entries[name], tick))
 	}
-	return describeNode(current.mode, current.size, current.records, children)
+	return describeNode(state.mode, state.size, state.records, children)
+}
+
+// hasHadDescription reports whether source had description at any instant from firstTick on.
+func (model *model) hasHadDescription(source uint64, description string, firstTick uint64) bool {
+	ticks := map[uint64]bool{firstTick: true}
+	for _, changed := range model.fragments {
+		for _, state := range changed.history {
+			ticks[max(state.tick, firstTick)] = true
+		}
+	}
+	return slices.ContainsFunc(slices.Sorted(maps.Keys(ticks)), func(tick uint64) bool { return model.describeTreeAt(source, tick) == description })
 }
 
 func (model *model) describeManifest(tree *sealedtree.Tree, id uint64) string {
@@ -99,8 +117,8 @@ func (sim *simulation) requireSuccess(err error) {
 	}
 }
 
-// applyPublish checks that the new tree is its source at this instant.
-func (model *model) applyPublish(publish *pb.Publish, source uint64) {
+// applyPublish checks that the new tree is its source at this instant or, if snapshotTick is not 0, at one instant since.
+func (model *model) applyPublish(publish *pb.Publish, source, snapshotTick uint64) {
 	draft, replaced := publish.Draft, publish.Replaced
 	if publish.Seal != nil {
 		tree, err := sealedtree.Load(&pb.Inode{Id: draft, Seal: publish.Seal}, nil)
@@ -110,7 +128,11 @@ func (model *model) applyPublish(publish *pb.Publish, source uint64) {
 		model.sealed[draft], model.sealedRoots = &sealedModel{model.describeManifest(tree, draft), extents}, append(model.sealedRoots, draft)
 	}
 	if draft != 0 {
-		if actual, expected := model.describeTree(draft), model.describeTree(source); actual != expected {
+		switch actual, expected := model.describeTree(draft), model.describeTree(source); {
+		case actual == expected:
+		case snapshotTick != 0 && model.hasHadDescription(source, actual, snapshotTick):
+			model.sim.counts["snapshot of a source that has changed since"]++
+		default:
 			model.sim.reportViolation("the published tree %s differs from its source %s", actual, expected)
 		}
 		for _, id := range model.listSubtree(draft) {

@@ -21,6 +21,14 @@ const maxDescriptionLength = 1500
 type treeCluster struct {
 	*mount
 	source uint64
+	// snapshotTick is the start of the call if that takes a snapshot.
+	snapshotTick uint64
+}
+
+func (cluster treeCluster) Sleep(duration time.Duration) error {
+	cluster.sim.counts["snapshot after an ended pause"]++
+	cluster.scheduler.Sleep(duration)
+	return nil
 }
 
 func (cluster treeCluster) GetSite() uint32               { return cluster.site.number }
@@ -62,7 +70,7 @@ func (cluster treeCluster) Mutate(mutation *pb.Mutation) (*pb.Reply, error) {
 	if cluster.isCrashed {
 		return nil, syscall.ENOTCONN
 	}
-	return convertReply(cluster.sendMutation(&mutationRecord{mutation: mutation, treeSource: cluster.source}))
+	return convertReply(cluster.sendMutation(&mutationRecord{mutation: mutation, treeSource: cluster.source, snapshotTick: cluster.snapshotTick}))
 }
 
 func (cluster treeCluster) HoldDraft(draft uint64) (release func()) {
@@ -116,7 +124,11 @@ func (mount *mount) sealTree(source uint64, name subject, copySites uint32) (roo
 	if entry == nil || entry.Child != 0 && (entry.Child != source || fragment.IsSealed(source)) {
 		return 0
 	}
-	root, err := sealedtree.Seal(treeCluster{mount, source}, sealedtree.SealOptions{
+	cluster := treeCluster{mount: mount, source: source}
+	if entry.Child == 0 {
+		cluster.snapshotTick = mount.sim.takeTick()
+	}
+	root, err := sealedtree.Seal(cluster, sealedtree.SealOptions{
 		Source: source, Directory: name.id, Name: name.name, IsInPlace: entry.Child != 0, CopySites: copySites,
 	})
 	mount.sim.checkTreeError(err)
@@ -132,7 +144,7 @@ func unsealWithoutHolds(cluster sealedtree.Cluster, caller *pb.Credentials, dire
 func (mount *mount) unsealTree(name subject, unseal func(sealedtree.Cluster, *pb.Credentials, uint64, string, uint64) error) {
 	defer mount.lockSubjects(name)()
 	if root := mount.lookUpEntry(name).GetChild(); fragment.IsSealed(root) {
-		mount.sim.checkTreeError(unseal(treeCluster{mount, root}, nil, name.id, name.name, root))
+		mount.sim.checkTreeError(unseal(treeCluster{mount: mount, source: root}, nil, name.id, name.name, root))
 	}
 }
 
@@ -173,7 +185,7 @@ func (load *workload) changeRandomSeal(mount *mount) {
 	switch {
 	case root == 0:
 	case sim.drawChance(0.2):
-		sim.checkTreeError(sealedtree.AddCopies(treeCluster{mount, root}, nil, root, load.drawCopySites()))
+		sim.checkTreeError(sealedtree.AddCopies(treeCluster{mount: mount, source: root}, nil, root, load.drawCopySites()))
 	case sim.drawChance(0.3) || len(sim.model.ids) > 100:
 		mount.unsealTree(sim.model.getCurrent(root).links[0], sealedtree.Remove)
 	default:

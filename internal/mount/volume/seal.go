@@ -201,6 +201,13 @@ func (cluster *treeCluster) RunAll(count, limit int, function func(index int) er
 	return group.Wait()
 }
 
+func (cluster *treeCluster) Sleep(duration time.Duration) error {
+	if clock.SleepFor(cluster.ctx, duration) != nil {
+		return session.NewInterruptError(cluster.ctx)
+	}
+	return nil
+}
+
 func (cluster *treeCluster) ReportProgress(nodeCount, byteCount uint64) {
 	cluster.updateProgress(func(progress *Progress) {
 		progress.DoneFragments, progress.DoneBytes = progress.DoneFragments+nodeCount, progress.DoneBytes+byteCount
@@ -242,8 +249,8 @@ func (cluster *treeCluster) waitForCopies(root uint64) error {
 		if pendingBytes == 0 {
 			return nil
 		}
-		if clock.SleepFor(cluster.ctx, copyPollInterval) != nil {
-			return session.NewInterruptError(cluster.ctx)
+		if err := cluster.Sleep(copyPollInterval); err != nil {
+			return err
 		}
 	}
 }

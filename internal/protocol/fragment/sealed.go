@@ -2,6 +2,7 @@ package fragment
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -22,6 +23,9 @@ const (
 	// MaxInlineManifestLength is the longest compressed manifest that a sealed root holds itself.
 	MaxInlineManifestLength = 48 << 10
 )
+
+// MaxSnapshotPause is the longest time for which a snapshot holds back the changes of its source at once.
+const MaxSnapshotPause = 2400 * time.Millisecond
 
 // NewSealedRootID returns the ID of the root of the sealed tree with treeNumber.
 func NewSealedRootID(homeSite, shard uint32, treeNumber uint64) uint64 {

@@ -1,7 +1,6 @@
 package sealedtree
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"path"
@@ -11,34 +10,32 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
-	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 const (
-	freezeBatchLength    = 512
-	maxConcurrentFreezes = 64
-	// maxManifestContentBytes of inline content stay in the manifest, which saves a small tree a fetch.
-	maxManifestContentBytes = 128 << 10
-	// packBytes is the size of the extents that hold the other inline content, and the manifest.
-	packBytes = 4 << 20
+	batchLength          = 512
+	maxConcurrentBatches = 64
 )
 
-// builder freezes a tree and collects its manifest.
+var errTooManyNodes = fmt.Errorf("a sealed tree has at most %d files and directories: %w", fragment.MaxSealedNodeCount, syscall.EFBIG)
+
+// builder collects the manifest of a tree, which it freezes or has captured.
 type builder struct {
 	cluster Cluster
 	options SealOptions
 	draft   uint64
+	packer  *packer
+	// captured is the source of a snapshot.
+	captured map[uint64]*capturedFragment
 
 	// mutex is not held during a call of cluster.
 	mutex sync.Mutex
-	// nodes is in the order of the manifest.
+	// nodes is in the order of the walk, which their IDs have as the index.
 	nodes    []*builtNode
 	bySource map[uint64]*builtNode
 	// frozen has one fragment of each shard and site that has frozen any.
-	frozen               map[shardAddress]uint64
-	manifestContentBytes int
-	openPack             *pack
+	frozen map[shardAddress]uint64
 }
 
 type shardAddress struct{ site, shard uint32 }
@@ -49,13 +46,10 @@ type builtNode struct {
 	// sourceParents has the source of the directory of each of links.
 	links         []*pb.ParentLink
 	sourceParents []uint64
+	// children has the ID of the node of each entry.
+	children []uint64
 	// hasRemovedExtents states that the source names a removed site for some of its extents.
 	hasRemovedExtents bool
-}
-
-type pack struct {
-	extent *pb.Extent
-	data   []byte
 }
 
 // formatPath returns the path of node within the tree.
@@ -92,31 +86,54 @@ func (build *builder) walkTree() error {
 	if err := build.visitNodes(linked, ignoreGrant); err != nil {
 		return err
 	}
-	return build.storePack(build.openPack)
+	return build.packer.storePack(build.packer.openPack)
 }
 
 func ignoreGrant(*builtNode, *pb.Grant) error { return nil }
 
-// visitNodes freezes the sources of nodes and passes them to visit. It reads those in sealed trees from their manifests.
-func (build *builder) visitNodes(nodes []*builtNode, visit func(*builtNode, *pb.Grant) error) error {
-	groups := map[uint64][]*builtNode{}
-	for _, node := range nodes {
-		key := uint64(fragment.GetShard(node.source))
-		if fragment.IsSealed(node.source) {
-			key = fragment.GetSealedRoot(node.source)
-		}
-		groups[key] = append(groups[key], node)
+// batchByKey divides elements into batches whose members have one key.
+func batchByKey[Element any](elements []Element, getKey func(Element) uint64) (batches [][]Element) {
+	groups := map[uint64][]Element{}
+	for _, element := range elements {
+		groups[getKey(element)] = append(groups[getKey(element)], element)
 	}
-	var batches [][]*builtNode
 	for _, key := range slices.Sorted(maps.Keys(groups)) {
-		batches = slices.AppendSeq(batches, slices.Chunk(groups[key], freezeBatchLength))
+		batches = slices.AppendSeq(batches, slices.Chunk(groups[key], batchLength))
 	}
-	return build.cluster.RunAll(len(batches), maxConcurrentFreezes, func(index int) error {
-		if fragment.IsSealed(batches[index][0].source) {
-			return build.addSealedNodes(batches[index])
+	return batches
+}
+
+// visitNodes freezes the sources of nodes and passes them to visit. It reads those in sealed trees from their manifests,
+// and those of a snapshot from its capture.
+func (build *builder) visitNodes(nodes []*builtNode, visit func(*builtNode, *pb.Grant) error) error {
+	batches := batchByKey(nodes, func(node *builtNode) uint64 {
+		if fragment.IsSealed(node.source) {
+			return fragment.GetSealedRoot(node.source)
 		}
-		return build.freezeBatch(batches[index], visit)
+		return uint64(fragment.GetShard(node.source))
 	})
+	return build.cluster.RunAll(len(batches), maxConcurrentBatches, func(index int) error {
+		switch {
+		case fragment.IsSealed(batches[index][0].source):
+			return build.addSealedNodes(batches[index])
+		case build.options.IsInPlace:
+			return build.freezeBatch(batches[index], visit)
+		}
+		return build.addCapturedNodes(batches[index])
+	})
+}
+
+func (build *builder) addCapturedNodes(nodes []*builtNode) error {
+	for _, node := range nodes {
+		captured := build.captured[node.source]
+		if captured.node == nil {
+			return build.explainRefusal(node, captured.errno)
+		}
+		if err := build.fillNode(node, captured.node); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // freezeBatch takes nodes whose sources are in one shard.
@@ -125,11 +142,8 @@ func (build *builder) freezeBatch(nodes []*builtNode, visit func(*builtNode, *pb
 		freeze, remaining := &pb.FreezeTree{Draft: build.draft}, map[uint64]*builtNode{}
 		build.mutex.Lock()
 		for _, node := range nodes {
-			target := &pb.FreezeTarget{Fragment: node.source}
-			if remaining[node.source] = node; build.options.IsInPlace {
-				target.ReplacedDirectories = slices.Clone(node.sourceParents)
-			}
-			freeze.Targets = append(freeze.Targets, target)
+			remaining[node.source] = node
+			freeze.Targets = append(freeze.Targets, &pb.FreezeTarget{Fragment: node.source, ReplacedDirectories: slices.Clone(node.sourceParents)})
 		}
 		build.mutex.Unlock()
 		reply, err := callTree(build.cluster, nodes[0].source, pb.Class_CLASS_MIGRATION, &pb.TreeRequest{
@@ -171,18 +185,22 @@ func (build *builder) explainRefusal(node *builtNode, errno syscall.Errno) error
 }
 
 func (build *builder) addGrant(node *builtNode, grant *pb.Grant) error {
-	source := grant.Inode
-	for _, slice := range source.Slices {
-		slice.Extent.ClaimFile = fragment.GetClaimFile(slice.Extent, source.Id)
-	}
-	return build.fillNode(node, &pb.SealedNode{Inode: source, Entries: grant.Entries, Content: grant.InlineContent})
+	return build.addContentAndNode(node, convertGrant(grant))
 }
 
-// addSealedNodes takes nodes whose sources are in one sealed tree. That cannot lose its name while its parent is frozen.
+// convertGrant returns a node with the IDs of the source tree. It takes ownership of grant.
+func convertGrant(grant *pb.Grant) *pb.SealedNode {
+	for _, slice := range grant.Inode.Slices {
+		slice.Extent.ClaimFile = fragment.GetClaimFile(slice.Extent, grant.Inode.Id)
+	}
+	return &pb.SealedNode{Inode: grant.Inode, Entries: grant.Entries, Content: grant.InlineContent}
+}
+
+// addSealedNodes takes nodes whose sources are in one sealed tree.
 func (build *builder) addSealedNodes(nodes []*builtNode) error {
 	tree, err := build.cluster.LoadTree(fragment.GetSealedRoot(nodes[0].source))
 	if err != nil {
-		return fmt.Errorf("%q: %w", build.formatPath(nodes[0]), err)
+		return sourceLoss{fmt.Errorf("%q: %w", build.formatPath(nodes[0]), err)}
 	}
 	permit := permission.NewSubtreeCheck(build.options.Caller, permission.Read)
 	for _, node := range nodes {
@@ -198,32 +216,41 @@ func (build *builder) addSealedNodes(nodes []*builtNode) error {
 				return err
 			}
 		}
-		if err := build.fillNode(node, stored); err != nil {
+		if err := build.addContentAndNode(node, stored); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// fillNode takes ownership of source, which has the IDs of the source tree.
+func (build *builder) addContentAndNode(node *builtNode, source *pb.SealedNode) error {
+	build.cluster.ReportProgress(1, source.Inode.Size)
+	if err := build.packer.placeContent(node.source, source); err != nil {
+		return err
+	}
+	return build.fillNode(node, source)
+}
+
+// fillNode takes ownership of source, which has the IDs of the source tree, and whose content is placed.
 func (build *builder) fillNode(node *builtNode, source *pb.SealedNode) error {
 	node.SealedNode = source
+	node.Source, node.SourceDataVersion = 0, 0
+	if !build.options.IsInPlace {
+		node.Source, node.SourceDataVersion = node.source, source.Inode.DataVersion
+	}
 	node.Inode = copyAttributes(source.Inode)
 	// A copy of another user's program would keep its privileges after the original has been replaced.
 	if uid := build.options.Caller.GetUid(); uid != 0 && uid != node.Inode.Uid {
 		removePrivileges(node.Inode, true, true)
 	}
-	build.cluster.ReportProgress(1, node.Inode.Size)
-	fullPack, err := build.addChildrenAndContent(node)
-	return cmp.Or(err, build.storePack(fullPack))
+	return build.addChildren(node)
 }
 
-// addChildrenAndContent returns a pack if it is full.
-func (build *builder) addChildrenAndContent(node *builtNode) (fullPack *pack, err error) {
+func (build *builder) addChildren(node *builtNode) error {
 	build.mutex.Lock()
 	defer build.mutex.Unlock()
 	if len(build.nodes)+len(node.Entries) > fragment.MaxSealedNodeCount {
-		return nil, fmt.Errorf("a sealed tree has at most %d files and directories: %w", fragment.MaxSealedNodeCount, syscall.EFBIG)
+		return errTooManyNodes
 	}
 	for _, entry := range node.Entries {
 		child := build.bySource[entry.Child]
@@ -231,79 +258,7 @@ func (build *builder) addChildrenAndContent(node *builtNode) (fullPack *pack, er
 			child = build.addNodeLocked(entry.Child)
 		}
 		child.links, child.sourceParents = append(child.links, &pb.ParentLink{Directory: node.id, Name: entry.Name}), append(child.sourceParents, node.source)
-		entry.Child = child.id
+		node.children = append(node.children, child.id)
 	}
-	length := len(node.Content)
-	if length == 0 || node.Inode.Mode&syscall.S_IFMT != syscall.S_IFREG {
-		return nil, nil
-	}
-	if build.manifestContentBytes+length <= maxManifestContentBytes {
-		build.manifestContentBytes += length
-		return nil, nil
-	}
-	if build.openPack == nil {
-		build.openPack = &pack{extent: build.cluster.NewExtent()}
-	}
-	open := build.openPack
-	node.PackedContent = &pb.Slice{Length: uint32(length), ExtentOffset: uint32(len(open.data)), Extent: open.extent}
-	if open.data, node.Content = append(open.data, node.Content...), nil; len(open.data) < packBytes {
-		return nil, nil
-	}
-	build.openPack = nil
-	return open, nil
-}
-
-// storePack does nothing if stored is nil. The draft's write lease keeps the pack at the mount's site until the root's site has it.
-func (build *builder) storePack(stored *pack) error {
-	if stored == nil {
-		return nil
-	}
-	stored.extent.Length, stored.extent.ClaimFile = uint32(len(stored.data)), build.draft
-	claim := &pb.ExtentClaim{Extent: stored.extent.CloneVT(), File: build.draft, Fence: firstFence}
-	stored.extent.Site = fragment.GetHome(build.draft)
-	err := build.cluster.PutExtent(claim, stored.data)
-	stored.extent.Mount, stored.extent.Sequence = claim.Extent.Mount, claim.Extent.Sequence // Root squash binds the ID to the bytes.
-	return err
-}
-
-// storeManifest returns the seal of the walked tree, and all its extents.
-func (build *builder) storeManifest() (*pb.Seal, []*pb.Extent, error) {
-	seal, manifest := &pb.Seal{NodeCount: uint64(len(build.nodes))}, new(pb.Manifest)
-	var extents extentSet
-	for _, node := range build.nodes {
-		node.Inode.Id, node.Inode.Links = node.id, node.links
-		manifest.Nodes = append(manifest.Nodes, state.Encode(node.SealedNode))
-		extents.addNode(node.SealedNode)
-		seal.Size += node.Inode.Size
-	}
-	if byteCount := manifest.SizeVT(); byteCount > maxManifestBytes {
-		return nil, nil, fmt.Errorf("the manifest has %d bytes, the limit is %d: %w", byteCount, maxManifestBytes, syscall.EFBIG)
-	}
-	compressed := getEncoder().EncodeAll(state.Encode(manifest), nil)
-	var packs []*pack
-	if len(compressed) <= fragment.MaxInlineManifestLength {
-		seal.InlineManifest, compressed = compressed, nil
-	} else {
-		top := state.Encode(&pb.SealedNode{Inode: build.nodes[0].Inode})
-		seal.InlineManifest = getEncoder().EncodeAll(state.Encode(&pb.Manifest{Nodes: [][]byte{top}}), nil)
-	}
-	for data := range slices.Chunk(compressed, packBytes) {
-		packs = append(packs, &pack{build.cluster.NewExtent(), data})
-		seal.ManifestExtents = append(seal.ManifestExtents, packs[len(packs)-1].extent)
-	}
-	if err := build.cluster.RunAll(len(packs), maxConcurrentFreezes, func(index int) error { return build.storePack(packs[index]) }); err != nil {
-		return nil, nil, err
-	}
-	extents.addExtents(seal.ManifestExtents...)
-	seal.Shares = countShares(extents.extents)
-	return seal, extents.extents, nil
-}
-
-func countShares(extents []*pb.Extent) []*pb.SealShare {
-	bySite := map[uint32]*pb.SealShare{}
-	for _, extent := range extents {
-		share := cmp.Or(bySite[extent.Site], &pb.SealShare{Site: extent.Site})
-		bySite[extent.Site], share.ExtentCount, share.ByteCount = share, share.ExtentCount+1, share.ByteCount+uint64(extent.Length)
-	}
-	return slices.SortedFunc(maps.Values(bySite), func(a, b *pb.SealShare) int { return cmp.Compare(a.Site, b.Site) })
+	return nil
 }

@@ -5,15 +5,20 @@
 //   - Nothing is visible before one Publish mutation, which needs the write lease of a draft. Whatever a
 //     failed or crashed operation leaves behind, the shards remove without this mount.
 //   - A directory is frozen before it is listed, and nothing is thawed before the draft is decided, so a
-//     manifest is its source at one instant.
+//     tree that replaces its source is that source at one instant.
+//   - A snapshot is the saved state of its source at one instant of the call. It freezes nothing (see capture).
 //   - Each extent of a manifest has a reference, and has been staged since, before the tree is published.
 //   - A tree with copies has its root and each extent at two sites, and no other tree absorbs it.
 //   - Between a freeze and the decision, no step waits for a mutation of its own mount.
 //
-// journal/sealed-trees.md explains the design.
+// journal/sealed-trees.md and live-snapshots.md explain the design.
 package sealedtree
 
-import "github.com/guhl-pictures/roamfs/internal/rpc/pb"
+import (
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
 
 // Cluster is one mount's access to the shards and extents. Its errors unwrap to a syscall.Errno.
 type Cluster interface {
@@ -34,6 +39,8 @@ type Cluster interface {
 	ReadSlice(slice *pb.Slice) ([]byte, error)
 	// RunAll calls function for each index below count, at most limit at a time, until the first error.
 	RunAll(count, limit int, function func(index int) error) error
+	// Sleep fails if the call is interrupted.
+	Sleep(duration time.Duration) error
 	// ReportProgress adds to the numbers of finished nodes and of their bytes.
 	ReportProgress(nodeCount, byteCount uint64)
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+// maxSnapshotAttempts includes a last one that shares nothing with an earlier snapshot.
+const maxSnapshotAttempts = 3
+
 var errNotOwner = fmt.Errorf("only the owner of a sealed tree, the user who sealed it and root may change it: %w", syscall.EPERM)
 
 // SealOptions describes a call of Seal.
@@ -33,13 +36,37 @@ type SealOptions struct {
 // Seal publishes a sealed tree with the content of options.Source and returns its root. The sites finish
 // the copies by themselves. The caller has checked that the user may change the name.
 func Seal(cluster Cluster, options SealOptions) (root uint64, err error) {
-	draft, err := createDraft(cluster, options.Caller, fragment.GetFragmentID(options.Source), &pb.Inode{Mode: options.Mode, Uid: options.UID, Gid: options.GID, Seal: new(pb.Seal)})
+	root, err = attemptSeal(cluster, options, true)
+	// Nothing holds back the removal of a snapshot's base or of a sealed tree in its source, and a file that moves can lose its old extents.
+	for attempt := 1; attempt < maxSnapshotAttempts && !options.IsInPlace && isSourceLoss(err); attempt++ {
+		root, err = attemptSeal(cluster, options, attempt < maxSnapshotAttempts-1)
+	}
+	return root, err
+}
+
+// sourceLoss marks a failure that the loss of something which the walk has read can cause.
+type sourceLoss struct{ error }
+
+func (loss sourceLoss) Unwrap() error { return loss.error }
+
+func isSourceLoss(err error) bool {
+	_, isLoss := errors.AsType[sourceLoss](err)
+	return isLoss && !errors.Is(err, syscall.ENOSPC)
+}
+
+func attemptSeal(cluster Cluster, options SealOptions, mayUseBase bool) (root uint64, err error) {
+	template := &pb.Inode{Mode: options.Mode, Uid: options.UID, Gid: options.GID, Seal: new(pb.Seal)}
+	draft, earlierSnapshots, err := createDraft(cluster, options.Caller, fragment.GetFragmentID(options.Source), template, !options.IsInPlace)
 	if err != nil {
 		return 0, err
 	}
 	build := &builder{cluster: cluster, options: options, draft: draft, bySource: map[uint64]*builtNode{}, frozen: map[shardAddress]uint64{}}
 	defer build.thawFragments()
 	defer cluster.HoldDraft(draft)()
+	if !mayUseBase {
+		earlierSnapshots = nil
+	}
+	build.packer = newPacker(cluster, draft, loadBase(cluster, options.Caller, draft, earlierSnapshots))
 	seal, err := build.prepareSeal()
 	if err != nil {
 		return 0, err
@@ -52,22 +79,8 @@ func Seal(cluster Cluster, options SealOptions) (root uint64, err error) {
 }
 
 func (build *builder) prepareSeal() (*pb.Seal, error) {
-	// A replacement must not catch a file that was opened during the walk. For a snapshot that open only waits.
-	writers, err := build.listWriters(!build.options.IsInPlace)
-	if err != nil {
+	if err := build.readSource(); err != nil {
 		return nil, err
-	}
-	if err := build.walkTree(); err != nil {
-		return nil, err
-	}
-	laterWriters, err := build.listWriters(build.options.IsInPlace)
-	if err != nil {
-		return nil, err
-	}
-	for _, file := range slices.Concat(writers, laterWriters) {
-		if node := build.bySource[file]; node != nil {
-			return nil, fmt.Errorf("%q is open for writing: %w", build.formatPath(node), syscall.EBUSY)
-		}
 	}
 	if err := build.assignExtentSites(); err != nil {
 		return nil, err
@@ -82,25 +95,41 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 	batches := batchReferences(extents, build.draft, 0)
 	for _, batch := range batches {
 		for _, reference := range batch.References {
-			if reference.Extent.ClaimFile == build.draft { // The root's site may have to fetch the packs from the mount's.
+			// The root's site may have to fetch the new packs from the mount's, and the shared ones from that of the base.
+			site := build.packer.base.packSites[fragment.GetExtentID(reference.Extent)]
+			if reference.Extent.ClaimFile == build.draft {
+				site = build.cluster.GetSite()
+			}
+			if site != 0 {
 				reference.Extent = reference.Extent.CloneVT()
-				reference.Extent.Site = build.cluster.GetSite()
+				reference.Extent.Site = site
 			}
 		}
 	}
 	if err := addReferences(build.cluster, batches); err != nil {
-		return nil, cmp.Or(build.findLostFile(), err)
+		return nil, sourceLoss{cmp.Or(build.findLostFile(), err)}
 	}
 	return seal, startCopies(build.cluster, extents, build.draft, seal.CopySites)
 }
 
-// listWriters returns the files that any mount has open for writing, or none without isNeeded.
-func (build *builder) listWriters(isNeeded bool) ([]uint64, error) {
-	if !isNeeded {
-		return nil, nil
+func (build *builder) readSource() (err error) {
+	if !build.options.IsInPlace {
+		if build.captured, err = captureTree(build.cluster, build.options.Caller, build.draft, build.options.Source, build.packer); err != nil {
+			return err
+		}
+		return build.walkTree()
 	}
+	if err := build.walkTree(); err != nil {
+		return err
+	}
+	// This follows the walk, because a file can be opened during it, and would then be writable in a replaced tree.
 	reply, err := callTree(build.cluster, fragment.RootID, pb.Class_CLASS_DEMAND, &pb.TreeRequest{Kind: &pb.TreeRequest_ListWriters{ListWriters: true}})
-	return reply.GetFragments(), err
+	for _, file := range reply.GetFragments() {
+		if node := build.bySource[file]; node != nil {
+			return fmt.Errorf("%q is open for writing: %w", build.formatPath(node), syscall.EBUSY)
+		}
+	}
+	return err
 }
 
 // thawFragments only saves the shards the time to find out, so that a cut right after the command holds nothing back.
@@ -113,9 +142,10 @@ func (build *builder) thawFragments() {
 }
 
 // createDraft creates a draft in the shard of source: at the owner of source if it will be sealed, and otherwise at the mount's site.
-func createDraft(cluster Cluster, caller *pb.Credentials, source uint64, template *pb.Inode) (uint64, error) {
-	reply, err := callTree(cluster, source, pb.Class_CLASS_DEMAND, &pb.TreeRequest{Credentials: caller, Kind: &pb.TreeRequest_CreateDraft{CreateDraft: template}})
-	return reply.GetCreated(), err
+func createDraft(cluster Cluster, caller *pb.Credentials, source uint64, template *pb.Inode, isSnapshot bool) (draft uint64, earlierSnapshots []uint64, err error) {
+	request := &pb.TreeRequest{Credentials: caller, Kind: &pb.TreeRequest_CreateDraft{CreateDraft: template}, IsSnapshot: isSnapshot}
+	reply, err := callTree(cluster, source, pb.Class_CLASS_DEMAND, request)
+	return reply.GetCreated(), reply.GetFragments(), err
 }
 
 func publishDraft(cluster Cluster, caller *pb.Credentials, publish *pb.Publish) error {

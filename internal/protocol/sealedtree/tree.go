@@ -41,8 +41,9 @@ type Tree struct {
 	Root    *pb.Inode
 	encoded [][]byte
 	// decoded has the nodes that were used.
-	decoded   []atomic.Pointer[Node]
-	byteCount int
+	decoded []atomic.Pointer[Node]
+	// manifestBytes includes the nodes that later changes have replaced.
+	manifestBytes int
 }
 
 // Node is one file or directory in the form that readers need. It is immutable.
@@ -77,15 +78,31 @@ func decodeTree(root *pb.Inode, compressed []byte) (*Tree, error) {
 	if err == nil {
 		err = schema.Decode(manifest, encoded)
 	}
+	if err == nil {
+		err = applyChanges(manifest)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("decode the manifest of %s: %w: %w", fragment.Format(root.Id), err, syscall.EIO)
 	}
-	nodeCount := len(manifest.Nodes)
-	return &Tree{Root: root, encoded: manifest.Nodes, decoded: make([]atomic.Pointer[Node], nodeCount), byteCount: len(encoded) + nodeCount*decodedNodeBytes}, nil
+	return &Tree{Root: root, encoded: manifest.Nodes, decoded: make([]atomic.Pointer[Node], len(manifest.Nodes)), manifestBytes: len(encoded)}, nil
+}
+
+func applyChanges(manifest *pb.Manifest) error {
+	for _, change := range manifest.Changes {
+		switch index := int(change.GetIndex()); {
+		case index < len(manifest.Nodes):
+			manifest.Nodes[index] = change.GetNode()
+		case index == len(manifest.Nodes):
+			manifest.Nodes = append(manifest.Nodes, change.GetNode())
+		default:
+			return fmt.Errorf("a change has index %d, expected at most %d", index, len(manifest.Nodes))
+		}
+	}
+	return nil
 }
 
 // GetByteCount estimates the memory of the tree when all its nodes have been used.
-func (tree *Tree) GetByteCount() int { return tree.byteCount }
+func (tree *Tree) GetByteCount() int { return tree.manifestBytes + len(tree.encoded)*decodedNodeBytes }
 
 // GetNode returns the node id.
 func (tree *Tree) GetNode(id uint64) (*Node, error) {
@@ -125,7 +142,11 @@ func (node *Node) FindEntry(name string) *pb.Entry {
 // decodeNode returns a new message, which is valid although any mount may have written the manifest.
 func (tree *Tree) decodeNode(id uint64) (*pb.SealedNode, error) {
 	index, stored := fragment.GetSealedIndex(id), new(pb.SealedNode)
-	if index >= len(tree.encoded) || schema.Decode(stored, bytes.Clone(tree.encoded[index])) != nil || !isValidNode(stored, id) {
+	isDecoded := index < len(tree.encoded) && schema.Decode(stored, bytes.Clone(tree.encoded[index])) == nil
+	if isDecoded {
+		resolveIDs(stored, tree.Root.Id)
+	}
+	if !isDecoded || !isValidNode(stored, id) {
 		return nil, fmt.Errorf("the manifest has no valid node %s: %w", fragment.Format(id), syscall.EIO)
 	}
 	inode := stored.Inode
@@ -138,6 +159,25 @@ func (tree *Tree) decodeNode(id uint64) (*pb.SealedNode, error) {
 	}
 	stored.Inode.Id, stored.Inode.Links = id, inode.Links
 	return stored, nil
+}
+
+// resolveIDs puts root in the place of relativeRoot. Manifests before format version 4 have the whole IDs.
+func resolveIDs(node *pb.SealedNode, root uint64) {
+	resolve := func(id *uint64) {
+		if fragment.GetSealedRoot(*id) == relativeRoot {
+			*id = fragment.NewSealedID(root, fragment.GetSealedIndex(*id), fragment.IsDirectory(*id))
+		}
+	}
+	if node.Inode == nil {
+		return
+	}
+	resolve(&node.Inode.Id)
+	for _, link := range node.Inode.Links {
+		resolve(&link.Directory)
+	}
+	for _, entry := range node.Entries {
+		resolve(&entry.Child)
+	}
 }
 
 func isValidNode(node *pb.SealedNode, id uint64) bool {
@@ -198,14 +238,28 @@ func removePrivileges(inode *pb.Inode, clearsSetUID, clearsSetGID bool) {
 func (tree *Tree) ListExtents() ([]*pb.Extent, error) {
 	var extents extentSet
 	extents.addExtents(tree.Root.Seal.GetManifestExtents()...)
-	for index := range tree.encoded {
-		if stored, err := tree.decodeNode(fragment.NewSealedID(tree.Root.Id, index, false)); err == nil {
-			extents.addNode(stored)
-		} else if _, err := tree.decodeNode(fragment.NewSealedID(tree.Root.Id, index, true)); err != nil {
-			return nil, err
-		}
+	if err := tree.visitNodes(func(_ int, node *pb.SealedNode) { extents.addNode(node) }); err != nil {
+		return nil, err
 	}
 	return extents.extents, nil
+}
+
+// visitNodes passes a new message for each node to visit.
+func (tree *Tree) visitNodes(visit func(index int, node *pb.SealedNode)) error {
+	for index, encoded := range tree.encoded {
+		if len(encoded) == 0 {
+			continue
+		}
+		node, err := tree.decodeNode(fragment.NewSealedID(tree.Root.Id, index, false))
+		if err != nil {
+			node, err = tree.decodeNode(fragment.NewSealedID(tree.Root.Id, index, true))
+		}
+		if err != nil {
+			return err
+		}
+		visit(index, node)
+	}
+	return nil
 }
 
 // extentSet lists extents in the order of their first addition.

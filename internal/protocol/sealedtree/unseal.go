@@ -73,7 +73,7 @@ func Unseal(cluster Cluster, caller *pb.Credentials, directory uint64, name stri
 	if err != nil {
 		return nil, err
 	}
-	draft, err := createDraft(cluster, caller, root, &pb.Inode{Mode: ownerAccess, Uid: top.Inode.Uid, Gid: top.Inode.Gid})
+	draft, _, err := createDraft(cluster, caller, root, &pb.Inode{Mode: ownerAccess, Uid: top.Inode.Uid, Gid: top.Inode.Gid}, false)
 	if err != nil {
 		return nil, err
 	}

@@ -128,6 +128,7 @@ func (auditor *extentAuditor) serveAuditRequest(request *pb.Message) *pb.Reply {
 			*combined = verdict
 		}
 	}
+	auditor.keepCapturedExtents(claims, verdicts)
 	return &pb.Reply{Verdicts: verdicts}
 }
 

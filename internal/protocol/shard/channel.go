@@ -105,6 +105,7 @@ func (handoffs *handoffManager) releaseMoves(channel *channel, batch []*move) (r
 	for index, attempt := range batch {
 		ids[index] = attempt.candidate.Fragment
 	}
+	handoffs.waitForCaptures(ids)
 	destination := lease.Holder{Site: channel.site}
 	frozen := handoffs.grantor.freezeForHandoff(ids, channel.site)
 	defer frozen.thawFragments()

@@ -42,6 +42,7 @@ type Leader struct {
 	auditor       *extentAuditor
 	copies        *copyManager
 	sealer        *sealer
+	capturer      *capturer
 	collector     *orphanCollector
 	copier        *entryCopier
 	handoffs      *handoffManager
@@ -100,6 +101,7 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 	gatherer := newExtentGatherer(term, stagingCounts, peers, executor, stager, backoff)
 	copies := newCopyManager(term, peers, rpc, resolver, pins, executor, stager, auditor)
 	sealer := newSealer(term, lister, peers, rpc, locator, resolver, registry, fencer, drafts, writers)
+	capturer := &capturer{term, lister, peers, rpc, locator, resolver, drafts}
 	collector := newOrphanCollector(term, moves, peers, rpc, resolver, registry, executor, orphans, copies)
 	copier := newEntryCopier(term, peers, rpc)
 	handoffs := newHandoffManager(term, copier, resolver, table, cache, moves, peers, rpc, locator, grantor, fencer, pins, orphans, compactor, backoff)
@@ -115,6 +117,6 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 		children: children, pins: pins, pinGrantor: pinGrantor, drafts: drafts, executor: executor, prefetch: prefetch,
 		siteCache: siteCache, reads: reads, stager: stager, compactor: compactor, auditor: auditor, copies: copies, sealer: sealer,
 		collector: collector, handoffs: handoffs, placer: placer, mutations: mutations, inspector: inspector, recovery: recovery,
-		heartbeats: heartbeats, loans: &loanAuditor{term, peers, rpc}, lister: lister, copier: copier,
+		heartbeats: heartbeats, loans: &loanAuditor{term, peers, rpc}, lister: lister, copier: copier, capturer: capturer,
 	}
 }

@@ -30,15 +30,27 @@ func (watcher *draftWatcher) serveThaw(request *pb.Message) *pb.Reply {
 	return new(pb.Reply)
 }
 
+// isValidDraft reports whether draft can be a future sealed root of this cluster.
+func (watcher *draftWatcher) isValidDraft(draft uint64) bool {
+	home := fragment.GetHome(draft)
+	return fragment.IsSealedRoot(draft) && fragment.GetShard(draft) < watcher.config.ShardCount &&
+		(home == watcher.config.Site || watcher.peers.getPeer(home) != nil)
+}
+
+// queryDraft gives CODE_BUSY while draft can still be published.
+func (watcher *draftWatcher) queryDraft(draft uint64) *pb.Reply {
+	if watcher.peers.isRemoved(fragment.GetHome(draft)) { // A draft never leaves its home.
+		return makeCode(pb.Code_CODE_GONE)
+	}
+	return watcher.rpc.callShard(watcher.getLocalAddress(draft), makeTreeMessage(draft, &pb.TreeRequest{Kind: &pb.TreeRequest_QueryDraft{QueryDraft: true}}))
+}
+
 // thawDraft ends or retires this shard's freezes of draft. It fails with CODE_BUSY while that is undecided.
 func (watcher *draftWatcher) thawDraft(draft uint64) (failure *pb.Reply) {
 	if len(watcher.view.ListFrozen(draft, 1)) == 0 {
 		return nil
 	}
-	reply := makeCode(pb.Code_CODE_GONE)
-	if !watcher.peers.isRemoved(fragment.GetHome(draft)) { // A draft never leaves its home.
-		reply = watcher.rpc.callShard(watcher.getLocalAddress(draft), makeTreeMessage(draft, &pb.TreeRequest{Kind: &pb.TreeRequest_QueryDraft{QueryDraft: true}}))
-	}
+	reply := watcher.queryDraft(draft)
 	// A sealed root is deleted only when its tree has no name, so a write to the one that it replaced may be lost.
 	if reply.Code != pb.Code_CODE_OK && reply.Code != pb.Code_CODE_GONE {
 		return reply

@@ -65,6 +65,9 @@ func newExecutor(
 // conflicts. The result is final. The failure is CODE_NOT_OWNER or CODE_UNREACHABLE.
 func (executor *executor) executeOperations(run *execution) (*state.Result, *pb.Reply) {
 	for attempt := 0; ; attempt++ {
+		if run.origin != nil {
+			executor.waitForCaptures(listLeasedFragments(run.operations))
+		}
 		if !executor.view.IsOwned(run.operations[0].Fragment) {
 			return nil, makeCode(pb.Code_CODE_NOT_OWNER)
 		}
@@ -168,7 +171,8 @@ func (executor *executor) servePrepare(request *pb.Message) *pb.Reply {
 	if index := state.IndexIntent(executor.view.GetIntents(id), prepare.Transaction); index >= 0 {
 		return executor.makePrepareReply(request, &state.Result{Serial: executor.view.GetIntents(id)[index].Serial})
 	}
-	if executor.peers.isSuspect(prepare.Transaction.Site) || executor.resolver.isDraining(id) {
+	isPaused := executor.findPausingWatch(listLeasedFragments(prepare.Operations)) != nil
+	if executor.peers.isSuspect(prepare.Transaction.Site) || executor.resolver.isDraining(id) || isPaused {
 		return makeCode(pb.Code_CODE_BUSY)
 	}
 	if failure := executor.waitForConflicts(prepare.Operations, prepare.Origin, false); failure != nil {
@@ -188,6 +192,7 @@ func (executor *executor) servePrepare(request *pb.Message) *pb.Reply {
 }
 
 func (executor *executor) makePrepareReply(request *pb.Message, result *state.Result) *pb.Reply {
+	executor.recordCapturedChanges([]uint64{request.Fragment}) // The decision can follow this reply, and precedes the Resolve.
 	return &pb.Reply{
 		Code: result.Code, Errno: uint32(result.Errno), Created: result.Created, Sequence: result.Serial,
 		Pointer:         &pb.Pointer{Fragment: cmp.Or(request.Fragment, result.Created), Site: executor.config.Site},

@@ -64,11 +64,15 @@ func (sealer *sealer) createDraft(request *pb.Message) *pb.Reply {
 		return makeErrno(syscall.ENOSPC)
 	}
 	tree := request.GetTreeRequest()
-	result := sealer.proposeCommand(&pb.Command{Kind: &pb.Command_CreateDraft{CreateDraft: &pb.CreateDraft{
+	command := &pb.CreateDraft{
 		Origin: &pb.Origin{Mount: tree.GetCreateDraft().Writer.GetMount(), Site: request.From.Site, Credentials: tree.Credentials},
 		TimeNs: sealer.env.GetWallTime(), Template: tree.GetCreateDraft(),
-	}}})
-	return &pb.Reply{Code: result.Code, Errno: uint32(result.Errno), Created: result.Created}
+	}
+	if tree.IsSnapshot && command.Template.Seal != nil {
+		command.SnapshotSource = request.Fragment
+	}
+	result := sealer.proposeCommand(&pb.Command{Kind: &pb.Command_CreateDraft{CreateDraft: command}})
+	return &pb.Reply{Code: result.Code, Errno: uint32(result.Errno), Created: result.Created, Fragments: result.EarlierSnapshots}
 }
 
 // serveQueryDraft asks the holder of an undecided draft to release it. A mount ignores that while it works on the draft.
@@ -90,8 +94,7 @@ func (sealer *sealer) serveQueryDraft(request *pb.Message) *pb.Reply {
 
 func (sealer *sealer) serveFreeze(request *pb.Message) *pb.Reply {
 	caller, freeze := request.GetTreeRequest().Credentials, request.GetTreeRequest().GetFreeze()
-	if !fragment.IsSealedRoot(freeze.GetDraft()) || fragment.GetShard(freeze.Draft) >= sealer.config.ShardCount ||
-		sealer.peers.getPeer(fragment.GetHome(freeze.Draft)) == nil && fragment.GetHome(freeze.Draft) != sealer.config.Site || len(freeze.Targets) > maxTreeBatchLength {
+	if !sealer.drafts.isValidDraft(freeze.GetDraft()) || len(freeze.Targets) > maxTreeBatchLength {
 		return makeErrno(syscall.EINVAL)
 	}
 	if failure := sealer.resolver.waitUntilCreated(request.Fragment); failure != nil {

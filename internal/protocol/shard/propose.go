@@ -74,6 +74,7 @@ func (term *termContext) submitProposal(next proposal) {
 		result := applied.(*state.Result)
 		term.proposals.unappliedCount--
 		term.entryWatches.recordChanges(result.ChangedEntries)
+		term.recordCapturedChanges(result.Fragments)
 		term.submitWaiting()
 		done(result)
 	})

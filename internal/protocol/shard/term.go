@@ -31,9 +31,10 @@ type termContext struct {
 	// isReady is false while the leader creates the root directory.
 	isReady bool
 	// changed is notified for a fragment when it is changed, moved, thawed, recalled or cached.
-	changed      task.SignalMap[uint64]
-	entryWatches entryWatchSet
-	proposals    proposalQueue
+	changed        task.SignalMap[uint64]
+	entryWatches   entryWatchSet
+	captureWatches captureWatchSet
+	proposals      proposalQueue
 	// resumeTasks runs the tasks that a callback of env has woken.
 	resumeTasks func()
 	// nextSliceLoad is when a read may next load the slices of a large file. Other requests run until then.

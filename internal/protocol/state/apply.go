@@ -18,6 +18,8 @@ type Result struct {
 	// IsDuplicate means that Code, Errno, Created and WriteOffset are those of an earlier copy of the mutation.
 	IsDuplicate bool
 	Created     uint64
+	// EarlierSnapshots is the result of a CreateDraft with a snapshot_source.
+	EarlierSnapshots []uint64
 	// WriteOffset is that of the bytes of a WriteThrough.
 	WriteOffset uint64
 	// Serial identifies the intent that a Prepare stored.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -27,7 +28,26 @@ func (state *machine) createDraft(command *pb.CreateDraft) *Result {
 	(&change{origin: command.Origin}).grantWriteLease(inode)
 	state.store.Set(makeInodeKey(id), Encode(inode))
 	state.setFlag(makeKey(tableOrphan, id), true)
-	return &Result{Created: id}
+	return &Result{Created: id, EarlierSnapshots: state.recordSnapshot(command.SnapshotSource, id)}
+}
+
+// maxSnapshotHintCount bounds Inode.snapshots. More than one lets a snapshot find its base beside commands that are running or have failed.
+const maxSnapshotHintCount = 4
+
+// recordSnapshot adds draft to the snapshots of source, and returns the earlier ones that may exist. source may be 0.
+func (state *machine) recordSnapshot(source, draft uint64) (earlier []uint64) {
+	inode := state.GetHeader(source)
+	if inode == nil || fragment.IsSealed(source) {
+		return nil
+	}
+	earlier = slices.DeleteFunc(inode.Snapshots, func(root uint64) bool {
+		stored := state.GetHeader(root) // A sealed root never leaves its home, and is in the shard of its source.
+		isEnded := stored == nil || IsOrphan(stored) && !IsUndecided(stored, state.GetIntents(root))
+		return fragment.GetHome(root) == state.site && isEnded
+	})
+	inode.Snapshots = slices.Concat([]uint64{draft}, earlier[:min(len(earlier), maxSnapshotHintCount-1)])
+	state.store.Set(makeInodeKey(source), Encode(inode))
+	return earlier
 }
 
 // mayFillDraft reports whether directory is a draft that the origin may still change and publish. A

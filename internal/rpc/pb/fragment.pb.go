@@ -127,6 +127,8 @@ type Inode struct {
 	IsDetached bool `protobuf:"varint,43,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
 	// retired_directories has the directories of links that a sealed tree has replaced. A lease does not cover it.
 	RetiredDirectories []uint64 `protobuf:"fixed64,44,rep,packed,name=retired_directories,json=retiredDirectories,proto3" json:"retired_directories,omitempty"`
+	// snapshots has the drafts of the latest snapshots of this directory, newest first. It is a hint, and no lease covers it.
+	Snapshots []uint64 `protobuf:"fixed64,45,rep,packed,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// omitted_slice_count is the number of slices that this copy lacks. It is 0 except in the stored row of a file
 	// with pages, beside a Grant.slice_patch, and after Read.may_omit_slices.
 	OmittedSliceCount uint32 `protobuf:"varint,80,opt,name=omitted_slice_count,json=omittedSliceCount,proto3" json:"omitted_slice_count,omitempty"`
@@ -380,6 +382,13 @@ func (x *Inode) GetIsDetached() bool {
 func (x *Inode) GetRetiredDirectories() []uint64 {
 	if x != nil {
 		return x.RetiredDirectories
+	}
+	return nil
+}
+
+func (x *Inode) GetSnapshots() []uint64 {
+	if x != nil {
+		return x.Snapshots
 	}
 	return nil
 }
@@ -3388,7 +3397,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\"\xe6\b\n" +
+	"\x0efragment.proto\x12\x06roamfs\"\x84\t\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3423,7 +3432,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\bis_draft\x18* \x01(\bR\aisDraft\x12\x1f\n" +
 	"\vis_detached\x18+ \x01(\bR\n" +
 	"isDetached\x12/\n" +
-	"\x13retired_directories\x18, \x03(\x06R\x12retiredDirectories\x12.\n" +
+	"\x13retired_directories\x18, \x03(\x06R\x12retiredDirectories\x12\x1c\n" +
+	"\tsnapshots\x18- \x03(\x06R\tsnapshots\x12.\n" +
 	"\x13omitted_slice_count\x18P \x01(\rR\x11omittedSliceCount\x12'\n" +
 	"\x0flock_generation\x18n \x01(\x04R\x0elockGeneration\x12;\n" +
 	"\x1ais_lock_delegation_revoked\x18o \x01(\bR\x17isLockDelegationRevoked\"\xaf\x03\n" +

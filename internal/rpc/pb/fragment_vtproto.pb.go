@@ -88,6 +88,11 @@ func (m *Inode) CloneVT() *Inode {
 		copy(tmpContainer, rhs)
 		r.RetiredDirectories = tmpContainer
 	}
+	if rhs := m.Snapshots; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Snapshots = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1214,6 +1219,17 @@ func (m *Inode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.Snapshots) > 0 {
+		for iNdEx := len(m.Snapshots) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Snapshots[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Snapshots)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xea
 	}
 	if len(m.RetiredDirectories) > 0 {
 		for iNdEx := len(m.RetiredDirectories) - 1; iNdEx >= 0; iNdEx-- {
@@ -4465,6 +4481,9 @@ func (m *Inode) SizeVT() (n int) {
 	if len(m.RetiredDirectories) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RetiredDirectories)*8)) + len(m.RetiredDirectories)*8
 	}
+	if len(m.Snapshots) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Snapshots)*8)) + len(m.Snapshots)*8
+	}
 	if m.OmittedSliceCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OmittedSliceCount))
 	}
@@ -6390,6 +6409,58 @@ func (m *Inode) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetiredDirectories", wireType)
+			}
+		case 45:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Snapshots = append(m.Snapshots, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Snapshots) == 0 {
+					m.Snapshots = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Snapshots = append(m.Snapshots, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Snapshots", wireType)
 			}
 		case 80:
 			if wireType != 0 {
@@ -13148,6 +13219,58 @@ func (m *Inode) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetiredDirectories", wireType)
+			}
+		case 45:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Snapshots = append(m.Snapshots, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Snapshots) == 0 {
+					m.Snapshots = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Snapshots = append(m.Snapshots, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Snapshots", wireType)
 			}
 		case 80:
 			if wireType != 0 {

@@ -2706,6 +2706,7 @@ type TreeRequest struct {
 	//	*TreeRequest_AddReferences
 	//	*TreeRequest_ListWriters
 	//	*TreeRequest_AdvanceCopies
+	//	*TreeRequest_Capture
 	//	*TreeRequest_QueryDraft
 	//	*TreeRequest_Detach
 	//	*TreeRequest_DropReferences
@@ -2714,8 +2715,10 @@ type TreeRequest struct {
 	Kind isTreeRequest_Kind `protobuf_oneof:"kind"`
 	// counts_replicas makes ensure_copy and count_pending count instead the extents that lack any of their replicas.
 	CountsReplicas bool `protobuf:"varint,30,opt,name=counts_replicas,json=countsReplicas,proto3" json:"counts_replicas,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// is_snapshot makes create_draft add the draft to Inode.snapshots of Message.fragment, and list the others in Reply.fragments.
+	IsSnapshot    bool `protobuf:"varint,31,opt,name=is_snapshot,json=isSnapshot,proto3" json:"is_snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TreeRequest) Reset() {
@@ -2816,6 +2819,15 @@ func (x *TreeRequest) GetAdvanceCopies() bool {
 	return false
 }
 
+func (x *TreeRequest) GetCapture() *CaptureTree {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeRequest_Capture); ok {
+			return x.Capture
+		}
+	}
+	return nil
+}
+
 func (x *TreeRequest) GetQueryDraft() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*TreeRequest_QueryDraft); ok {
@@ -2868,6 +2880,13 @@ func (x *TreeRequest) GetCountsReplicas() bool {
 	return false
 }
 
+func (x *TreeRequest) GetIsSnapshot() bool {
+	if x != nil {
+		return x.IsSnapshot
+	}
+	return false
+}
+
 type isTreeRequest_Kind interface {
 	isTreeRequest_Kind()
 }
@@ -2901,6 +2920,11 @@ type TreeRequest_ListWriters struct {
 type TreeRequest_AdvanceCopies struct {
 	// advance_copies asks what the copies of the sealed root Message.fragment still lack.
 	AdvanceCopies bool `protobuf:"varint,7,opt,name=advance_copies,json=advanceCopies,proto3,oneof"`
+}
+
+type TreeRequest_Capture struct {
+	// Message.fragment selects the shard of a check.
+	Capture *CaptureTree `protobuf:"bytes,8,opt,name=capture,proto3,oneof"`
 }
 
 type TreeRequest_QueryDraft struct {
@@ -2938,6 +2962,8 @@ func (*TreeRequest_AddReferences) isTreeRequest_Kind() {}
 func (*TreeRequest_ListWriters) isTreeRequest_Kind() {}
 
 func (*TreeRequest_AdvanceCopies) isTreeRequest_Kind() {}
+
+func (*TreeRequest_Capture) isTreeRequest_Kind() {}
 
 func (*TreeRequest_QueryDraft) isTreeRequest_Kind() {}
 
@@ -5474,7 +5500,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1a\n" +
 	"\breplaced\x18\x03 \x01(\x06R\breplaced\x12\x14\n" +
 	"\x05draft\x18\x04 \x01(\x06R\x05draft\x12 \n" +
-	"\x04seal\x18\x05 \x01(\v2\f.roamfs.SealR\x04seal\"\xc5\x04\n" +
+	"\x04seal\x18\x05 \x01(\v2\f.roamfs.SealR\x04seal\"\x97\x05\n" +
 	"\vTreeRequest\x125\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x122\n" +
 	"\fcreate_draft\x18\x02 \x01(\v2\r.roamfs.InodeH\x00R\vcreateDraft\x12,\n" +
@@ -5482,7 +5508,8 @@ const file_message_proto_rawDesc = "" +
 	"\x04thaw\x18\x04 \x01(\x06H\x00R\x04thaw\x12>\n" +
 	"\x0eadd_references\x18\x05 \x01(\v2\x15.roamfs.AddReferencesH\x00R\raddReferences\x12#\n" +
 	"\flist_writers\x18\x06 \x01(\bH\x00R\vlistWriters\x12'\n" +
-	"\x0eadvance_copies\x18\a \x01(\bH\x00R\radvanceCopies\x12!\n" +
+	"\x0eadvance_copies\x18\a \x01(\bH\x00R\radvanceCopies\x12/\n" +
+	"\acapture\x18\b \x01(\v2\x13.roamfs.CaptureTreeH\x00R\acapture\x12!\n" +
 	"\vquery_draft\x18\x10 \x01(\bH\x00R\n" +
 	"queryDraft\x120\n" +
 	"\x06detach\x18\x11 \x01(\v2\x16.roamfs.DetachChildrenH\x00R\x06detach\x12)\n" +
@@ -5490,7 +5517,9 @@ const file_message_proto_rawDesc = "" +
 	"\vensure_copy\x18\x13 \x01(\x06H\x00R\n" +
 	"ensureCopy\x12%\n" +
 	"\rcount_pending\x18\x14 \x01(\x06H\x00R\fcountPending\x12'\n" +
-	"\x0fcounts_replicas\x18\x1e \x01(\bR\x0ecountsReplicasB\x06\n" +
+	"\x0fcounts_replicas\x18\x1e \x01(\bR\x0ecountsReplicas\x12\x1f\n" +
+	"\vis_snapshot\x18\x1f \x01(\bR\n" +
+	"isSnapshotB\x06\n" +
 	"\x04kind\"I\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
@@ -5776,11 +5805,12 @@ var file_message_proto_goTypes = []any{
 	(*Seal)(nil),             // 72: roamfs.Seal
 	(*FreezeTree)(nil),       // 73: roamfs.FreezeTree
 	(*AddReferences)(nil),    // 74: roamfs.AddReferences
-	(*DetachChildren)(nil),   // 75: roamfs.DetachChildren
-	(*Lock)(nil),             // 76: roamfs.Lock
-	(*Extent)(nil),           // 77: roamfs.Extent
-	(*TransactionID)(nil),    // 78: roamfs.TransactionID
-	(*ParentLink)(nil),       // 79: roamfs.ParentLink
+	(*CaptureTree)(nil),      // 75: roamfs.CaptureTree
+	(*DetachChildren)(nil),   // 76: roamfs.DetachChildren
+	(*Lock)(nil),             // 77: roamfs.Lock
+	(*Extent)(nil),           // 78: roamfs.Extent
+	(*TransactionID)(nil),    // 79: roamfs.TransactionID
+	(*ParentLink)(nil),       // 80: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	4,   // 0: roamfs.Message.from:type_name -> roamfs.Address
@@ -5861,43 +5891,44 @@ var file_message_proto_depIdxs = []int32{
 	67,  // 75: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
 	73,  // 76: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
 	74,  // 77: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	75,  // 78: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	66,  // 79: roamfs.Link.entry:type_name -> roamfs.Entry
-	66,  // 80: roamfs.Remove.entry:type_name -> roamfs.Entry
-	66,  // 81: roamfs.Rename.source:type_name -> roamfs.Entry
-	66,  // 82: roamfs.Rename.target:type_name -> roamfs.Entry
-	28,  // 83: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	26,  // 84: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
-	28,  // 85: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
-	30,  // 86: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	23,  // 87: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 88: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 89: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	76,  // 90: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	69,  // 91: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	76,  // 92: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	2,   // 93: roamfs.Inspect.descent:type_name -> roamfs.Descent
-	40,  // 94: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	77,  // 95: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	14,  // 96: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	13,  // 97: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	78,  // 98: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	41,  // 99: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	69,  // 100: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	23,  // 101: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	78,  // 102: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	40,  // 103: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	46,  // 104: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
-	47,  // 105: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
-	66,  // 106: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
-	50,  // 107: roamfs.Transfer.rows:type_name -> roamfs.Row
-	79,  // 108: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	66,  // 109: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	75,  // 78: roamfs.TreeRequest.capture:type_name -> roamfs.CaptureTree
+	76,  // 79: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	66,  // 80: roamfs.Link.entry:type_name -> roamfs.Entry
+	66,  // 81: roamfs.Remove.entry:type_name -> roamfs.Entry
+	66,  // 82: roamfs.Rename.source:type_name -> roamfs.Entry
+	66,  // 83: roamfs.Rename.target:type_name -> roamfs.Entry
+	28,  // 84: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	26,  // 85: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
+	28,  // 86: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
+	30,  // 87: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	23,  // 88: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 89: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 90: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	77,  // 91: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	69,  // 92: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	77,  // 93: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	2,   // 94: roamfs.Inspect.descent:type_name -> roamfs.Descent
+	40,  // 95: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	78,  // 96: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	14,  // 97: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	13,  // 98: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	79,  // 99: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	41,  // 100: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	69,  // 101: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	23,  // 102: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	79,  // 103: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	40,  // 104: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	46,  // 105: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
+	47,  // 106: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
+	66,  // 107: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
+	50,  // 108: roamfs.Transfer.rows:type_name -> roamfs.Row
+	80,  // 109: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	66,  // 110: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	111, // [111:111] is the sub-list for method output_type
+	111, // [111:111] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -5960,6 +5991,7 @@ func file_message_proto_init() {
 		(*TreeRequest_AddReferences)(nil),
 		(*TreeRequest_ListWriters)(nil),
 		(*TreeRequest_AdvanceCopies)(nil),
+		(*TreeRequest_Capture)(nil),
 		(*TreeRequest_QueryDraft)(nil),
 		(*TreeRequest_Detach)(nil),
 		(*TreeRequest_DropReferences)(nil),

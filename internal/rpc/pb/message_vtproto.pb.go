@@ -886,6 +886,7 @@ func (m *TreeRequest) CloneVT() *TreeRequest {
 	r := new(TreeRequest)
 	r.Credentials = m.Credentials.CloneVT()
 	r.CountsReplicas = m.CountsReplicas
+	r.IsSnapshot = m.IsSnapshot
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isTreeRequest_Kind }).CloneVT()
 	}
@@ -951,6 +952,15 @@ func (m *TreeRequest_AdvanceCopies) CloneVT() isTreeRequest_Kind {
 	}
 	r := new(TreeRequest_AdvanceCopies)
 	r.AdvanceCopies = m.AdvanceCopies
+	return r
+}
+
+func (m *TreeRequest_Capture) CloneVT() isTreeRequest_Kind {
+	if m == nil {
+		return (*TreeRequest_Capture)(nil)
+	}
+	r := new(TreeRequest_Capture)
+	r.Capture = m.Capture.CloneVT()
 	return r
 }
 
@@ -4610,6 +4620,18 @@ func (m *TreeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.IsSnapshot {
+		i--
+		if m.IsSnapshot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.CountsReplicas {
 		i--
 		if m.CountsReplicas {
@@ -4749,6 +4771,29 @@ func (m *TreeRequest_AdvanceCopies) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	}
 	i--
 	dAtA[i] = 0x38
+	return len(dAtA) - i, nil
+}
+func (m *TreeRequest_Capture) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TreeRequest_Capture) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Capture != nil {
+		size, err := m.Capture.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x42
+	}
 	return len(dAtA) - i, nil
 }
 func (m *TreeRequest_QueryDraft) MarshalToVT(dAtA []byte) (int, error) {
@@ -8179,6 +8224,9 @@ func (m *TreeRequest) SizeVT() (n int) {
 	if m.CountsReplicas {
 		n += 3
 	}
+	if m.IsSnapshot {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8250,6 +8298,20 @@ func (m *TreeRequest_AdvanceCopies) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2
+	return n
+}
+func (m *TreeRequest_Capture) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Capture != nil {
+		l = m.Capture.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 2
+	}
 	return n
 }
 func (m *TreeRequest_QueryDraft) SizeVT() (n int) {
@@ -15197,6 +15259,47 @@ func (m *TreeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &TreeRequest_AdvanceCopies{AdvanceCopies: b}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capture", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*TreeRequest_Capture); ok {
+				if err := oneof.Capture.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &CaptureTree{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &TreeRequest_Capture{Capture: v}
+			}
+			iNdEx = postIndex
 		case 16:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueryDraft", wireType)
@@ -15312,6 +15415,26 @@ func (m *TreeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CountsReplicas = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSnapshot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSnapshot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26257,6 +26380,47 @@ func (m *TreeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &TreeRequest_AdvanceCopies{AdvanceCopies: b}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capture", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*TreeRequest_Capture); ok {
+				if err := oneof.Capture.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &CaptureTree{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &TreeRequest_Capture{Capture: v}
+			}
+			iNdEx = postIndex
 		case 16:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueryDraft", wireType)
@@ -26372,6 +26536,26 @@ func (m *TreeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CountsReplicas = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSnapshot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSnapshot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

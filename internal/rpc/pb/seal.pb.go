@@ -28,7 +28,11 @@ const (
 type Manifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Element N is the encoded SealedNode whose ID has index N. The root is first, and a directory follows its parent.
-	Nodes         [][]byte `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// An empty element is an unused index. From format version 4, the IDs in a node lack the number of their tree.
+	Nodes [][]byte `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// changes replace or append elements of nodes, in this order. A snapshot stores only those since the previous one,
+	// and shares the earlier extents: concatenated frames decompress to concatenated messages, which decode as one.
+	Changes       []*ManifestChange `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,6 +74,65 @@ func (x *Manifest) GetNodes() [][]byte {
 	return nil
 }
 
+func (x *Manifest) GetChanges() []*ManifestChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type ManifestChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Node          []byte                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ManifestChange) Reset() {
+	*x = ManifestChange{}
+	mi := &file_seal_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManifestChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManifestChange) ProtoMessage() {}
+
+func (x *ManifestChange) ProtoReflect() protoreflect.Message {
+	mi := &file_seal_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManifestChange.ProtoReflect.Descriptor instead.
+func (*ManifestChange) Descriptor() ([]byte, []int) {
+	return file_seal_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ManifestChange) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ManifestChange) GetNode() []byte {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
 // SealedNode is one file or directory of a sealed tree. All its extents have a claim_file.
 type SealedNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -79,13 +142,16 @@ type SealedNode struct {
 	// The inline content is in content or, with that of other files, in the extent of packed_content.
 	Content       []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
 	PackedContent *Slice `protobuf:"bytes,4,opt,name=packed_content,json=packedContent,proto3" json:"packed_content,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A snapshot records the ID and the data_version of the node's source, from which the next one finds what is unchanged.
+	Source            uint64 `protobuf:"fixed64,5,opt,name=source,proto3" json:"source,omitempty"`
+	SourceDataVersion uint64 `protobuf:"varint,6,opt,name=source_data_version,json=sourceDataVersion,proto3" json:"source_data_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SealedNode) Reset() {
 	*x = SealedNode{}
-	mi := &file_seal_proto_msgTypes[1]
+	mi := &file_seal_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +163,7 @@ func (x *SealedNode) String() string {
 func (*SealedNode) ProtoMessage() {}
 
 func (x *SealedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_seal_proto_msgTypes[1]
+	mi := &file_seal_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +176,7 @@ func (x *SealedNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedNode.ProtoReflect.Descriptor instead.
 func (*SealedNode) Descriptor() ([]byte, []int) {
-	return file_seal_proto_rawDescGZIP(), []int{1}
+	return file_seal_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SealedNode) GetInode() *Inode {
@@ -141,6 +207,20 @@ func (x *SealedNode) GetPackedContent() *Slice {
 	return nil
 }
 
+func (x *SealedNode) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *SealedNode) GetSourceDataVersion() uint64 {
+	if x != nil {
+		return x.SourceDataVersion
+	}
+	return 0
+}
+
 // Reference makes a site keep its replicas of extent for holder, which is not the extent's claim_file alone:
 // a sealed root, a draft or a file. It is stored at that site, in the shard of extent.claim_file.
 type Reference struct {
@@ -156,7 +236,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_seal_proto_msgTypes[2]
+	mi := &file_seal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +248,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_seal_proto_msgTypes[2]
+	mi := &file_seal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +261,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_seal_proto_rawDescGZIP(), []int{2}
+	return file_seal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reference) GetExtent() *Extent {
@@ -217,7 +297,7 @@ type FreezeTree struct {
 
 func (x *FreezeTree) Reset() {
 	*x = FreezeTree{}
-	mi := &file_seal_proto_msgTypes[3]
+	mi := &file_seal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +309,7 @@ func (x *FreezeTree) String() string {
 func (*FreezeTree) ProtoMessage() {}
 
 func (x *FreezeTree) ProtoReflect() protoreflect.Message {
-	mi := &file_seal_proto_msgTypes[3]
+	mi := &file_seal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +322,7 @@ func (x *FreezeTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeTree.ProtoReflect.Descriptor instead.
 func (*FreezeTree) Descriptor() ([]byte, []int) {
-	return file_seal_proto_rawDescGZIP(), []int{3}
+	return file_seal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FreezeTree) GetDraft() uint64 {
@@ -262,7 +342,7 @@ func (x *FreezeTree) GetTargets() []*FreezeTarget {
 type FreezeTarget struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Fragment uint64                 `protobuf:"fixed64,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	// The freeze is final if all links of the fragment are in these directories. A snapshot names none.
+	// The freeze is final if all links of the fragment are in these directories. A snapshot of format version 3 named none.
 	ReplacedDirectories []uint64 `protobuf:"fixed64,2,rep,packed,name=replaced_directories,json=replacedDirectories,proto3" json:"replaced_directories,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -270,7 +350,7 @@ type FreezeTarget struct {
 
 func (x *FreezeTarget) Reset() {
 	*x = FreezeTarget{}
-	mi := &file_seal_proto_msgTypes[4]
+	mi := &file_seal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +362,7 @@ func (x *FreezeTarget) String() string {
 func (*FreezeTarget) ProtoMessage() {}
 
 func (x *FreezeTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_seal_proto_msgTypes[4]
+	mi := &file_seal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +375,7 @@ func (x *FreezeTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeTarget.ProtoReflect.Descriptor instead.
 func (*FreezeTarget) Descriptor() ([]byte, []int) {
-	return file_seal_proto_rawDescGZIP(), []int{4}
+	return file_seal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FreezeTarget) GetFragment() uint64 {
@@ -312,6 +392,348 @@ func (x *FreezeTarget) GetReplacedDirectories() []uint64 {
 	return nil
 }
 
+// CaptureTree reads fragments for a snapshot. The owner's leader adds them to its *watch* for draft, which is in its memory,
+// and logs there the first change of each. The reply has a grant with all entries or the inline content for each fragment
+// that it has read, and lists in Reply.fragments those that need another request.
+type CaptureTree struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Draft uint64                 `protobuf:"fixed64,1,opt,name=draft,proto3" json:"draft,omitempty"`
+	// targets are in one shard, and the first selects the receiver. If there are none, the request is a check: it goes to
+	// site, and reads the fragments in the log of watch from log_position on. The reply has no CaptureReply if that watch has ended.
+	Targets     []*CaptureTarget `protobuf:"bytes,2,rep,name=targets,proto3" json:"targets,omitempty"`
+	Site        uint32           `protobuf:"varint,3,opt,name=site,proto3" json:"site,omitempty"`
+	Watch       *CaptureWatch    `protobuf:"bytes,4,opt,name=watch,proto3" json:"watch,omitempty"`
+	LogPosition uint64           `protobuf:"varint,5,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	// The first request with a higher pause_number holds back the changes of the watch's fragments for pause_ns, which may be 0.
+	PauseNumber   uint32 `protobuf:"varint,6,opt,name=pause_number,json=pauseNumber,proto3" json:"pause_number,omitempty"`
+	PauseNs       int64  `protobuf:"varint,7,opt,name=pause_ns,json=pauseNs,proto3" json:"pause_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureTree) Reset() {
+	*x = CaptureTree{}
+	mi := &file_seal_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureTree) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureTree) ProtoMessage() {}
+
+func (x *CaptureTree) ProtoReflect() protoreflect.Message {
+	mi := &file_seal_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureTree.ProtoReflect.Descriptor instead.
+func (*CaptureTree) Descriptor() ([]byte, []int) {
+	return file_seal_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CaptureTree) GetDraft() uint64 {
+	if x != nil {
+		return x.Draft
+	}
+	return 0
+}
+
+func (x *CaptureTree) GetTargets() []*CaptureTarget {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+func (x *CaptureTree) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *CaptureTree) GetWatch() *CaptureWatch {
+	if x != nil {
+		return x.Watch
+	}
+	return nil
+}
+
+func (x *CaptureTree) GetLogPosition() uint64 {
+	if x != nil {
+		return x.LogPosition
+	}
+	return 0
+}
+
+func (x *CaptureTree) GetPauseNumber() uint32 {
+	if x != nil {
+		return x.PauseNumber
+	}
+	return 0
+}
+
+func (x *CaptureTree) GetPauseNs() int64 {
+	if x != nil {
+		return x.PauseNs
+	}
+	return 0
+}
+
+type CaptureTarget struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Fragment uint64                 `protobuf:"fixed64,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	// The grant omits the inline content of a file that has this data_version and mtime_ns.
+	KnownDataVersion uint64 `protobuf:"varint,2,opt,name=known_data_version,json=knownDataVersion,proto3" json:"known_data_version,omitempty"`
+	KnownMtimeNs     int64  `protobuf:"fixed64,3,opt,name=known_mtime_ns,json=knownMtimeNs,proto3" json:"known_mtime_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CaptureTarget) Reset() {
+	*x = CaptureTarget{}
+	mi := &file_seal_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureTarget) ProtoMessage() {}
+
+func (x *CaptureTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_seal_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureTarget.ProtoReflect.Descriptor instead.
+func (*CaptureTarget) Descriptor() ([]byte, []int) {
+	return file_seal_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CaptureTarget) GetFragment() uint64 {
+	if x != nil {
+		return x.Fragment
+	}
+	return 0
+}
+
+func (x *CaptureTarget) GetKnownDataVersion() uint64 {
+	if x != nil {
+		return x.KnownDataVersion
+	}
+	return 0
+}
+
+func (x *CaptureTarget) GetKnownMtimeNs() int64 {
+	if x != nil {
+		return x.KnownMtimeNs
+	}
+	return 0
+}
+
+// CaptureWatch identifies a watch among all that one shard of one site has ever had.
+type CaptureWatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureWatch) Reset() {
+	*x = CaptureWatch{}
+	mi := &file_seal_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureWatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureWatch) ProtoMessage() {}
+
+func (x *CaptureWatch) ProtoReflect() protoreflect.Message {
+	mi := &file_seal_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureWatch.ProtoReflect.Descriptor instead.
+func (*CaptureWatch) Descriptor() ([]byte, []int) {
+	return file_seal_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CaptureWatch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CaptureWatch) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+type CaptureReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	Watch *CaptureWatch          `protobuf:"bytes,2,opt,name=watch,proto3" json:"watch,omitempty"`
+	// log_position is the end of what a check has read.
+	LogPosition uint64 `protobuf:"varint,3,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	IsPaused    bool   `protobuf:"varint,4,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	// refusals has the fragments that the caller may not read, and with ESTALE the deleted ones.
+	Refusals      []*CaptureRefusal `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureReply) Reset() {
+	*x = CaptureReply{}
+	mi := &file_seal_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureReply) ProtoMessage() {}
+
+func (x *CaptureReply) ProtoReflect() protoreflect.Message {
+	mi := &file_seal_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureReply.ProtoReflect.Descriptor instead.
+func (*CaptureReply) Descriptor() ([]byte, []int) {
+	return file_seal_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CaptureReply) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *CaptureReply) GetWatch() *CaptureWatch {
+	if x != nil {
+		return x.Watch
+	}
+	return nil
+}
+
+func (x *CaptureReply) GetLogPosition() uint64 {
+	if x != nil {
+		return x.LogPosition
+	}
+	return 0
+}
+
+func (x *CaptureReply) GetIsPaused() bool {
+	if x != nil {
+		return x.IsPaused
+	}
+	return false
+}
+
+func (x *CaptureReply) GetRefusals() []*CaptureRefusal {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+type CaptureRefusal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fragment      uint64                 `protobuf:"fixed64,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	Errno         uint32                 `protobuf:"varint,2,opt,name=errno,proto3" json:"errno,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureRefusal) Reset() {
+	*x = CaptureRefusal{}
+	mi := &file_seal_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureRefusal) ProtoMessage() {}
+
+func (x *CaptureRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_seal_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureRefusal.ProtoReflect.Descriptor instead.
+func (*CaptureRefusal) Descriptor() ([]byte, []int) {
+	return file_seal_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CaptureRefusal) GetFragment() uint64 {
+	if x != nil {
+		return x.Fragment
+	}
+	return 0
+}
+
+func (x *CaptureRefusal) GetErrno() uint32 {
+	if x != nil {
+		return x.Errno
+	}
+	return 0
+}
+
 // AddReferences stores references at site, and makes their extents durable there.
 type AddReferences struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -325,7 +747,7 @@ type AddReferences struct {
 
 func (x *AddReferences) Reset() {
 	*x = AddReferences{}
-	mi := &file_seal_proto_msgTypes[5]
+	mi := &file_seal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +759,7 @@ func (x *AddReferences) String() string {
 func (*AddReferences) ProtoMessage() {}
 
 func (x *AddReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_seal_proto_msgTypes[5]
+	mi := &file_seal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +772,7 @@ func (x *AddReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddReferences.ProtoReflect.Descriptor instead.
 func (*AddReferences) Descriptor() ([]byte, []int) {
-	return file_seal_proto_rawDescGZIP(), []int{5}
+	return file_seal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddReferences) GetSite() uint32 {
@@ -386,7 +808,7 @@ type DetachChildren struct {
 
 func (x *DetachChildren) Reset() {
 	*x = DetachChildren{}
-	mi := &file_seal_proto_msgTypes[6]
+	mi := &file_seal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +820,7 @@ func (x *DetachChildren) String() string {
 func (*DetachChildren) ProtoMessage() {}
 
 func (x *DetachChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_seal_proto_msgTypes[6]
+	mi := &file_seal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +833,7 @@ func (x *DetachChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachChildren.ProtoReflect.Descriptor instead.
 func (*DetachChildren) Descriptor() ([]byte, []int) {
-	return file_seal_proto_rawDescGZIP(), []int{6}
+	return file_seal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DetachChildren) GetDirectory() uint64 {
@@ -436,14 +858,15 @@ type TreeReply struct {
 	// is_sealed answers TreeRequest.query_draft.
 	IsSealed bool `protobuf:"varint,3,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	// pending_bytes is what copies still lack.
-	PendingBytes  uint64 `protobuf:"varint,4,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
+	PendingBytes  uint64        `protobuf:"varint,4,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
+	Capture       *CaptureReply `protobuf:"bytes,5,opt,name=capture,proto3" json:"capture,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TreeReply) Reset() {
 	*x = TreeReply{}
-	mi := &file_seal_proto_msgTypes[7]
+	mi := &file_seal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +878,7 @@ func (x *TreeReply) String() string {
 func (*TreeReply) ProtoMessage() {}
 
 func (x *TreeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_seal_proto_msgTypes[7]
+	mi := &file_seal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +891,7 @@ func (x *TreeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeReply.ProtoReflect.Descriptor instead.
 func (*TreeReply) Descriptor() ([]byte, []int) {
-	return file_seal_proto_rawDescGZIP(), []int{7}
+	return file_seal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TreeReply) GetRefused() uint64 {
@@ -499,20 +922,33 @@ func (x *TreeReply) GetPendingBytes() uint64 {
 	return 0
 }
 
+func (x *TreeReply) GetCapture() *CaptureReply {
+	if x != nil {
+		return x.Capture
+	}
+	return nil
+}
+
 var File_seal_proto protoreflect.FileDescriptor
 
 const file_seal_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"seal.proto\x12\x06roamfs\x1a\x0efragment.proto\" \n" +
+	"seal.proto\x12\x06roamfs\x1a\x0efragment.proto\"R\n" +
 	"\bManifest\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\fR\x05nodes\"\xaa\x01\n" +
+	"\x05nodes\x18\x01 \x03(\fR\x05nodes\x120\n" +
+	"\achanges\x18\x02 \x03(\v2\x16.roamfs.ManifestChangeR\achanges\":\n" +
+	"\x0eManifestChange\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\fR\x04node\"\xf2\x01\n" +
 	"\n" +
 	"SealedNode\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12'\n" +
 	"\aentries\x18\x02 \x03(\v2\r.roamfs.EntryR\aentries\x12\x18\n" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x124\n" +
-	"\x0epacked_content\x18\x04 \x01(\v2\r.roamfs.SliceR\rpackedContent\"c\n" +
+	"\x0epacked_content\x18\x04 \x01(\v2\r.roamfs.SliceR\rpackedContent\x12\x16\n" +
+	"\x06source\x18\x05 \x01(\x06R\x06source\x12.\n" +
+	"\x13source_data_version\x18\x06 \x01(\x04R\x11sourceDataVersion\"c\n" +
 	"\tReference\x12&\n" +
 	"\x06extent\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
@@ -523,7 +959,31 @@ const file_seal_proto_rawDesc = "" +
 	"\atargets\x18\x02 \x03(\v2\x14.roamfs.FreezeTargetR\atargets\"]\n" +
 	"\fFreezeTarget\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x121\n" +
-	"\x14replaced_directories\x18\x02 \x03(\x06R\x13replacedDirectories\"w\n" +
+	"\x14replaced_directories\x18\x02 \x03(\x06R\x13replacedDirectories\"\xf5\x01\n" +
+	"\vCaptureTree\x12\x14\n" +
+	"\x05draft\x18\x01 \x01(\x06R\x05draft\x12/\n" +
+	"\atargets\x18\x02 \x03(\v2\x15.roamfs.CaptureTargetR\atargets\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\rR\x04site\x12*\n" +
+	"\x05watch\x18\x04 \x01(\v2\x14.roamfs.CaptureWatchR\x05watch\x12!\n" +
+	"\flog_position\x18\x05 \x01(\x04R\vlogPosition\x12!\n" +
+	"\fpause_number\x18\x06 \x01(\rR\vpauseNumber\x12\x19\n" +
+	"\bpause_ns\x18\a \x01(\x03R\apauseNs\"\x7f\n" +
+	"\rCaptureTarget\x12\x1a\n" +
+	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12,\n" +
+	"\x12known_data_version\x18\x02 \x01(\x04R\x10knownDataVersion\x12$\n" +
+	"\x0eknown_mtime_ns\x18\x03 \x01(\x10R\fknownMtimeNs\":\n" +
+	"\fCaptureWatch\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xc2\x01\n" +
+	"\fCaptureReply\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\x12*\n" +
+	"\x05watch\x18\x02 \x01(\v2\x14.roamfs.CaptureWatchR\x05watch\x12!\n" +
+	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12\x1b\n" +
+	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x122\n" +
+	"\brefusals\x18\x05 \x03(\v2\x16.roamfs.CaptureRefusalR\brefusals\"B\n" +
+	"\x0eCaptureRefusal\x12\x1a\n" +
+	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
+	"\x05errno\x18\x02 \x01(\rR\x05errno\"w\n" +
 	"\rAddReferences\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x121\n" +
 	"\n" +
@@ -533,12 +993,13 @@ const file_seal_proto_rawDesc = "" +
 	"isDeferred\"J\n" +
 	"\x0eDetachChildren\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1a\n" +
-	"\bchildren\x18\x02 \x03(\x06R\bchildren\"}\n" +
+	"\bchildren\x18\x02 \x03(\x06R\bchildren\"\xad\x01\n" +
 	"\tTreeReply\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\x06R\arefused\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x1b\n" +
 	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\x12#\n" +
-	"\rpending_bytes\x18\x04 \x01(\x04R\fpendingBytesB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	"\rpending_bytes\x18\x04 \x01(\x04R\fpendingBytes\x12.\n" +
+	"\acapture\x18\x05 \x01(\v2\x14.roamfs.CaptureReplyR\acaptureB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_seal_proto_rawDescOnce sync.Once
@@ -552,33 +1013,45 @@ func file_seal_proto_rawDescGZIP() []byte {
 	return file_seal_proto_rawDescData
 }
 
-var file_seal_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_seal_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_seal_proto_goTypes = []any{
 	(*Manifest)(nil),       // 0: roamfs.Manifest
-	(*SealedNode)(nil),     // 1: roamfs.SealedNode
-	(*Reference)(nil),      // 2: roamfs.Reference
-	(*FreezeTree)(nil),     // 3: roamfs.FreezeTree
-	(*FreezeTarget)(nil),   // 4: roamfs.FreezeTarget
-	(*AddReferences)(nil),  // 5: roamfs.AddReferences
-	(*DetachChildren)(nil), // 6: roamfs.DetachChildren
-	(*TreeReply)(nil),      // 7: roamfs.TreeReply
-	(*Inode)(nil),          // 8: roamfs.Inode
-	(*Entry)(nil),          // 9: roamfs.Entry
-	(*Slice)(nil),          // 10: roamfs.Slice
-	(*Extent)(nil),         // 11: roamfs.Extent
+	(*ManifestChange)(nil), // 1: roamfs.ManifestChange
+	(*SealedNode)(nil),     // 2: roamfs.SealedNode
+	(*Reference)(nil),      // 3: roamfs.Reference
+	(*FreezeTree)(nil),     // 4: roamfs.FreezeTree
+	(*FreezeTarget)(nil),   // 5: roamfs.FreezeTarget
+	(*CaptureTree)(nil),    // 6: roamfs.CaptureTree
+	(*CaptureTarget)(nil),  // 7: roamfs.CaptureTarget
+	(*CaptureWatch)(nil),   // 8: roamfs.CaptureWatch
+	(*CaptureReply)(nil),   // 9: roamfs.CaptureReply
+	(*CaptureRefusal)(nil), // 10: roamfs.CaptureRefusal
+	(*AddReferences)(nil),  // 11: roamfs.AddReferences
+	(*DetachChildren)(nil), // 12: roamfs.DetachChildren
+	(*TreeReply)(nil),      // 13: roamfs.TreeReply
+	(*Inode)(nil),          // 14: roamfs.Inode
+	(*Entry)(nil),          // 15: roamfs.Entry
+	(*Slice)(nil),          // 16: roamfs.Slice
+	(*Extent)(nil),         // 17: roamfs.Extent
 }
 var file_seal_proto_depIdxs = []int32{
-	8,  // 0: roamfs.SealedNode.inode:type_name -> roamfs.Inode
-	9,  // 1: roamfs.SealedNode.entries:type_name -> roamfs.Entry
-	10, // 2: roamfs.SealedNode.packed_content:type_name -> roamfs.Slice
-	11, // 3: roamfs.Reference.extent:type_name -> roamfs.Extent
-	4,  // 4: roamfs.FreezeTree.targets:type_name -> roamfs.FreezeTarget
-	2,  // 5: roamfs.AddReferences.references:type_name -> roamfs.Reference
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	1,  // 0: roamfs.Manifest.changes:type_name -> roamfs.ManifestChange
+	14, // 1: roamfs.SealedNode.inode:type_name -> roamfs.Inode
+	15, // 2: roamfs.SealedNode.entries:type_name -> roamfs.Entry
+	16, // 3: roamfs.SealedNode.packed_content:type_name -> roamfs.Slice
+	17, // 4: roamfs.Reference.extent:type_name -> roamfs.Extent
+	5,  // 5: roamfs.FreezeTree.targets:type_name -> roamfs.FreezeTarget
+	7,  // 6: roamfs.CaptureTree.targets:type_name -> roamfs.CaptureTarget
+	8,  // 7: roamfs.CaptureTree.watch:type_name -> roamfs.CaptureWatch
+	8,  // 8: roamfs.CaptureReply.watch:type_name -> roamfs.CaptureWatch
+	10, // 9: roamfs.CaptureReply.refusals:type_name -> roamfs.CaptureRefusal
+	3,  // 10: roamfs.AddReferences.references:type_name -> roamfs.Reference
+	9,  // 11: roamfs.TreeReply.capture:type_name -> roamfs.CaptureReply
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_seal_proto_init() }
@@ -593,7 +1066,7 @@ func file_seal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seal_proto_rawDesc), len(file_seal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

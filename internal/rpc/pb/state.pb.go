@@ -580,9 +580,11 @@ type CreateDraft struct {
 	Origin *Origin                `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
 	TimeNs int64                  `protobuf:"fixed64,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// template is TreeRequest.create_draft.
-	Template      *Inode `protobuf:"bytes,3,opt,name=template,proto3" json:"template,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Template *Inode `protobuf:"bytes,3,opt,name=template,proto3" json:"template,omitempty"`
+	// snapshot_source, if not 0, gets the draft in Inode.snapshots.
+	SnapshotSource uint64 `protobuf:"fixed64,4,opt,name=snapshot_source,json=snapshotSource,proto3" json:"snapshot_source,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreateDraft) Reset() {
@@ -634,6 +636,13 @@ func (x *CreateDraft) GetTemplate() *Inode {
 		return x.Template
 	}
 	return nil
+}
+
+func (x *CreateDraft) GetSnapshotSource() uint64 {
+	if x != nil {
+		return x.SnapshotSource
+	}
+	return 0
 }
 
 // FreezeFragments skips the targets that have an intent, a write lease or the freeze of another draft.
@@ -1973,11 +1982,12 @@ const file_state_proto_rawDesc = "" +
 	"\x05loans\x18\x01 \x03(\v2\x0f.roamfs.PointerR\x05loans\"V\n" +
 	"\rSetMoveOrders\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12'\n" +
-	"\x05order\x18\x02 \x01(\v2\x11.roamfs.MoveOrderR\x05order\"y\n" +
+	"\x05order\x18\x02 \x01(\v2\x11.roamfs.MoveOrderR\x05order\"\xa2\x01\n" +
 	"\vCreateDraft\x12&\n" +
 	"\x06origin\x18\x01 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12)\n" +
-	"\btemplate\x18\x03 \x01(\v2\r.roamfs.InodeR\btemplate\"\xa7\x01\n" +
+	"\btemplate\x18\x03 \x01(\v2\r.roamfs.InodeR\btemplate\x12'\n" +
+	"\x0fsnapshot_source\x18\x04 \x01(\x06R\x0esnapshotSource\"\xa7\x01\n" +
 	"\x0fFreezeFragments\x12,\n" +
 	"\arequest\x18\x01 \x01(\v2\x12.roamfs.FreezeTreeR\arequest\x125\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12/\n" +

@@ -311,6 +311,7 @@ func (m *CreateDraft) CloneVT() *CreateDraft {
 	r.Origin = m.Origin.CloneVT()
 	r.TimeNs = m.TimeNs
 	r.Template = m.Template.CloneVT()
+	r.SnapshotSource = m.SnapshotSource
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1568,6 +1569,12 @@ func (m *CreateDraft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SnapshotSource != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SnapshotSource))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.Template != nil {
 		size, err := m.Template.MarshalToSizedBufferVT(dAtA[:i])
@@ -3213,6 +3220,9 @@ func (m *CreateDraft) SizeVT() (n int) {
 	if m.Template != nil {
 		l = m.Template.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SnapshotSource != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5072,6 +5082,16 @@ func (m *CreateDraft) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotSource", wireType)
+			}
+			m.SnapshotSource = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SnapshotSource = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9213,6 +9233,16 @@ func (m *CreateDraft) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotSource", wireType)
+			}
+			m.SnapshotSource = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SnapshotSource = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -66,7 +66,7 @@ func isRelayRequest(message *pb.Message) bool {
 
 func authorizeTreeRequest(identity pki.Identity, request *pb.TreeRequest) error {
 	switch kind := request.GetKind().(type) {
-	case *pb.TreeRequest_CreateDraft, *pb.TreeRequest_Freeze, *pb.TreeRequest_Thaw, *pb.TreeRequest_AddReferences,
+	case *pb.TreeRequest_CreateDraft, *pb.TreeRequest_Freeze, *pb.TreeRequest_Capture, *pb.TreeRequest_Thaw, *pb.TreeRequest_AddReferences,
 		*pb.TreeRequest_ListWriters, *pb.TreeRequest_AdvanceCopies:
 	case *pb.TreeRequest_CountPending:
 		request.CountsReplicas = false // That would make the nodes read their indexes.

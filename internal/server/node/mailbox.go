@@ -87,7 +87,8 @@ func isBulk(message *pb.Message) bool {
 		len(message.GetLoad().GetFragments())+len(message.GetMove().GetFragments())+len(message.GetInspect().GetFragments()) >= minBulkLength {
 		return true
 	}
-	return len(message.GetReply().GetGrants()) >= minBulkLength || len(message.GetTreeRequest().GetFreeze().GetTargets()) >= minBulkLength
+	tree := message.GetTreeRequest()
+	return len(message.GetReply().GetGrants())+len(tree.GetFreeze().GetTargets())+len(tree.GetCapture().GetTargets()) >= minBulkLength
 }
 
 // mailbox is the input of one goroutine. Any goroutine may add to it without blocking.

@@ -106,7 +106,7 @@ func canHaveEffect(command *history.Operation) bool {
 	return command.IsSuccessful() || !command.HasResult()
 }
 
-// checkSnapshot checks that read returns the content that the tree had at one instant of the command that took the snapshot.
+// checkSnapshot checks that read returns the saved content that the tree had at one instant of the command that took the snapshot.
 func (t *treeCheck) checkSnapshot(read *history.Operation) {
 	command := t.operationsByID[read.Predecessor]
 	if command == nil || command.Kind != history.KindSnapshot || command.Path != t.path || !canHaveEffect(command) {
@@ -129,8 +129,8 @@ func (t *treeCheck) checkSnapshot(read *history.Operation) {
 			case appended == nil: // checkLog reports it.
 			case position < len(content) && appended.CallNs > lastCalled.CallNs:
 				lastCalled = appended
-			case position >= len(content) && appended.IsSuccessful() && appended.ReturnNs < returnNs:
-				firstReturned, returnNs = appended, appended.ReturnNs
+			case position >= len(content) && t.isSaved(appended) && t.saves[appended.ID].ReturnNs < returnNs:
+				firstReturned, returnNs = t.saves[appended.ID], t.saves[appended.ID].ReturnNs
 			}
 		}
 	}

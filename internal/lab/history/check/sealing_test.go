@@ -105,6 +105,12 @@ func TestSnapshotHistories(t *testing.T) {
 		"acknowledged append is absent": {RuleSealAtomic, readSnapshotOfAppends([2]int{1, 0})},
 		"later append is present":       {RuleSealAtomic, readSnapshotOfAppends([2]int{3, 2})},
 		"content changes":               {RuleSealedContent, readSnapshotOfAppends([2]int{1, 1}, [2]int{2, 1})},
+		"unsaved append is absent": {"", buildTree(func(t *treeBuilder) {
+			t.addAppend(0, 0)
+			closing, snapshot := t.Operations[len(t.Operations)-1], t.addCommand(history.KindSnapshot, 0)
+			closing.ReturnNs = snapshot.ReturnNs
+			t.addSnapshotRead(snapshot, [2]int{})
+		})},
 		"corrupt content": {RuleSealAtomic, buildTree(func(t *treeBuilder) {
 			t.addAppend(0, 0)
 			t.addSnapshotRead(t.addCommand(history.KindSnapshot, 0), [2]int{1, 0}).Files[0][0].Stamp = history.StampCorrupt
