@@ -40,7 +40,7 @@ func (client *Client) describeSeal(seal *pb.Seal) *SealInfo {
 
 // Seal atomically replaces the directory path by an immutable tree with the same content, in which each
 // change fails with EROFS. On a sealed tree it only adds copies. It fails with EBUSY if a file is open for
-// writing. The user must own each file and directory, or be able to read it and, without options.As, to write it.
+// writing, except with options.As, which takes what was saved at one instant. The user must own each file and directory, or be able to read it and, without options.As, to write it.
 func (client *Client) Seal(ctx context.Context, path string, options SealOptions) error {
 	return client.useTreeName(ctx, "seal", path, func(source location) (err error) {
 		request := volume.SealRequest{Source: source.inode, IsSnapshot: options.As != "", Wait: options.Wait, Report: convertReport(options.Report)}

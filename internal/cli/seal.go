@@ -20,7 +20,8 @@ func newSealCommand() *cobra.Command {
 		Short: "Make a directory tree immutable, or take a snapshot of it",
 		Long: `Replace the directory PATH by a sealed tree with the same content, atomically. Every change in it then
 fails with EROFS. With --as, PATH stays writable and the sealed tree is a snapshot at NEW_PATH. Both
-share the files' stored data, and fail if a file is open for writing.
+share the files' stored data. Sealing in place fails if a file is open for writing. A snapshot has
+what was saved at one instant, and shares what is unchanged with the previous snapshot of PATH.
 
 A site with a copy reads the tree while it is cut off, and after the loss of all other sites. If it
 alone would have part of the tree, a second site gets a copy too, which "roamfs where" shows. To add

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/client"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 const (
@@ -41,7 +42,11 @@ func (r *sealRun) measureLiveSnapshot(ctx context.Context) error {
 		if err := r.set.writeFile(ctx, writer, index, 0); err != nil {
 			return err
 		}
-		changedBytes += uint64(r.set.files[index].length)
+		if length := r.set.files[index].length; length <= fragment.MaxInlineLength {
+			changedBytes += uint64(length) // Inline content is stored whole.
+		} else {
+			changedBytes += slotLength
+		}
 	}
 	storedBefore, storedErr := r.countExtentBytes(ctx)
 	sentBefore, sentErr := r.countSentBytes()
@@ -54,9 +59,9 @@ func (r *sealRun) measureLiveSnapshot(ctx context.Context) error {
 		return err
 	}
 	storedBytes, sentBytes := uint64(max(int64(stored[0]-storedBefore[0]), int64(stored[1]-storedBefore[1]), 0))/3, sent-sentBefore
-	r.report.addTarget(fmt.Sprintf("the next snapshot stores and sends at most %g times the changed files", maxIncrementRatio),
+	r.report.addTarget(fmt.Sprintf("the next snapshot stores and sends at most %g times the change", maxIncrementRatio),
 		float64(max(storedBytes, sentBytes)) <= maxIncrementRatio*float64(changedBytes),
-		"%s stored and %s sent, for %d files of %s", humanize.IBytes(storedBytes), humanize.IBytes(sentBytes), len(changed), humanize.IBytes(changedBytes))
+		"%s stored and %s sent, for %d files with %s of changes", humanize.IBytes(storedBytes), humanize.IBytes(sentBytes), len(changed), humanize.IBytes(changedBytes))
 
 	longestSave, err := r.saveDuring(ctx, writer, changed, func() error { return takeSnapshot("copy_beside_writers") })
 	if err != nil {

@@ -55,7 +55,11 @@ func TestSnapshotOfBusyTreeIsOneInstant(t *testing.T) {
 				writer.startTask(func() {
 					for isRunning {
 						startTime := sim.loop.GetElapsedTime()
-						reply := writer.writeFile(tree.files[index], true, func(*buffer) *pb.Reply { return nil })
+						// The second writer's truncation frees the extent that a snapshot may have read.
+						reply := writer.writeFile(tree.files[index], index == 1, func(pending *buffer) *pb.Reply {
+							writer.addWrite(pending, write{}, index == 0)
+							return nil
+						})
 						if delay := sim.loop.GetElapsedTime() - startTime; reply.Code != pb.Code_CODE_OK || delay > maxSaveTime && !hasFault {
 							sim.reportViolation("a save beside a snapshot ended with %v after %v", reply, delay)
 						}
@@ -99,11 +103,13 @@ func TestSnapshotBesideRenameHasTheFileOnce(t *testing.T) {
 		_, err := runSimulation(1, nil, func(sim *simulation) {
 			tree := newBusyTree(sim)
 			renamer := tree.mounts[1]
+			sim.network.isDropped = func(message *pb.Message) bool { return message.GetResolve() != nil } // The participant asks later.
 			renamer.startTask(func() {
 				renamer.scheduler.Sleep(time.Duration(index/3) * 5 * time.Millisecond)
 				renamer.renameEntry(subject{tree.directories[0], "a"}, subject{tree.directories[1], "b"}, false)
 			})
 			tree.takeSnapshot(tree.mounts[index%3], "a")
+			sim.network.isDropped = nil
 			sim.extents.runSweeps()
 			sim.checkRecovery()
 		})

@@ -108,7 +108,7 @@ func (c *client) runSealingLoad(ctx context.Context) {
 	}
 }
 
-// appendToTree keeps the file open for one append only, since a seal fails meanwhile. It reports whether the open failed with EROFS.
+// appendToTree keeps the file open for one append only, since a seal in place fails meanwhile. It reports whether the open failed with EROFS.
 func (c *client) appendToTree(file *object, count int64) (isSealed bool) {
 	h, open := &handle{handleKey: handleKey{object: file}}, &history.Operation{Kind: history.KindOpen}
 	if c.runOperation(file, open, func() (err error) { h.File, err = c.OpenFile(file.Path, appendFlags, history.MethodPlain); return err }) {
