@@ -36,7 +36,7 @@ func TestSnapshotHasTheSavedStateOfOpenFiles(t *testing.T) {
 func requireTree(t *testing.T, reader *client.Client, root string, contents map[string][]byte) {
 	t.Helper()
 	fileCount := 0
-	requireSuccess(t, fs.WalkDir(reader.FS(t.Context()), root[1:], func(name string, entry fs.DirEntry, err error) error {
+	requireSuccess(t, fs.WalkDir(reader.FS(t.Context()), root[1:], func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			fileCount++
 		}
