@@ -43,6 +43,8 @@ byte owner = SOURCE, version;
 byte pendingAck; /* the recall that the peer acknowledges once its mount's lease has ended */
 /* The node's renewer is between its two steps. It has read isPeerExpiryRead as the peer's own expiry. */
 bit isRenewing, isPeerExpiryRead;
+/* The log has a summary of the mount's leases that lacks the fragment. It matters only before the leader changes. */
+bit isSummarized;
 bit isWritten, isMutationApplied, hasLeaderChanged;
 
 #define L levels[level]
@@ -180,9 +182,12 @@ inline changeLeader(level) {
 #ifdef BUG_NO_RECOVERY_WAIT
 	L.leaseSerial = 0
 #else
-	L.isSessionLive = 1;
-	sendRecall(level)
+	if
+	:: level == LAN && isSummarized -> L.leaseSerial = 0; L.recallSerial = 0; L.isRecallPending = 0
+	:: else -> L.isSessionLive = 1; sendRecall(level)
+	fi
 #endif
+	; isSummarized = 0
 }
 
 /* The peer's new leader also has an empty cache, and ignores replies to its predecessor. */
@@ -256,7 +261,17 @@ inline checkInvariants() {
 }
 
 #define STEP(guard, action) :: d_step { guard -> action; checkInvariants() }
-#define MAY_GRANT(level) (levels[level].phase == idle && levels[level].lastSerial < MAX_GRANT_SERIAL)
+#ifdef BUG_GRANT_AFTER_SUMMARY
+#define IS_ENROLLED(level) true
+#else
+#define IS_ENROLLED(level) (level == WAN || !isSummarized)
+#endif
+#ifdef BUG_SUMMARY_OMITS_RECALLS
+#define IS_UNLEASED (levels[LAN].leaseSerial == 0)
+#else
+#define IS_UNLEASED (levels[LAN].leaseSerial == 0 && levels[LAN].recallSerial == 0)
+#endif
+#define MAY_GRANT(level) (levels[level].phase == idle && levels[level].lastSerial < MAX_GRANT_SERIAL && IS_ENROLLED(level))
 /* The peer ignores grants once it owns the fragment. */
 #define GRANT_STEP(level, serial) \
 	STEP(levels[level].grants[serial].isSent && (level == LAN || owner != PEER), receiveGrant(level, serial))
@@ -307,6 +322,8 @@ active proctype cluster() {
 	STEP(levels[WAN].phase == recallingForRelease && IS_RECALLED(WAN), owner = IN_TRANSFER; levels[WAN].leaseSerial = 0; levels[WAN].phase = idle)
 	STEP(owner == IN_TRANSFER, owner = PEER; endHeldLease(WAN))
 
+	STEP(!hasLeaderChanged && !isSummarized && IS_UNLEASED, isSummarized = 1)
+	STEP(isSummarized, isSummarized = 0)
 	STEP(!hasLeaderChanged, changeLeader(WAN))
 	STEP(!hasLeaderChanged, changePeerLeader())
 	od

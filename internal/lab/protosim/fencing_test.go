@@ -25,23 +25,56 @@ func (sim *simulation) startLeasedFiles(writerSite uint32) (reader, writer *moun
 	return reader, writer, files
 }
 
-func TestEachFileOfASilentMountGetsItsOwnTimeout(t *testing.T) {
+func TestSilentMountIsFencedOnce(t *testing.T) {
 	for _, writerSite := range []uint32{1, 2} {
-		runScenario(t, func(sim *simulation) {
-			reader, writer, files := sim.startLeasedFiles(writerSite)
-			writer.isPaused = true
-			reader.runTask(func() { reader.readFragment(files[0], query{}) })
-			sim.runFor(2 * lease.Duration)
-			for _, file := range files[1:] {
-				reader.startTask(func() { reader.readFragment(file, query{}) })
-			}
-			sim.runFor(2 * time.Second)
+		for limit, silence := range map[time.Duration]func(*mount){
+			lease.Duration:     (*mount).crashProcess,
+			2 * lease.Duration: func(writer *mount) { writer.isPaused = true },
+		} {
+			runScenario(t, func(sim *simulation) {
+				reader, writer, files := sim.startLeasedFiles(writerSite)
+				silence(writer)
+				reader.checkDuration("the reads of all files", limit+time.Second, func() {
+					for _, file := range files {
+						reader.readFragment(file, query{})
+					}
+				})
+			})
+		}
+	}
+}
+
+// Each case ends with requests that wait for the paused writer for 2 s, and must not cost it its files.
+func TestPausedMountKeepsTheFilesThatWereRequestedBriefly(t *testing.T) {
+	for name, prepare := range map[string]func(sim *simulation, writer *mount, fenceFirstFile func()){
+		"a long pause without a fence": func(sim *simulation, _ *mount, _ func()) { sim.runFor(4 * lease.Duration) },
+		"right after a fence":          func(_ *simulation, _ *mount, fenceFirstFile func()) { fenceFirstFile() },
+		"a second pause after a fence": func(sim *simulation, writer *mount, fenceFirstFile func()) {
+			fenceFirstFile()
 			writer.resumeProcess()
+			sim.runFor(time.Second)
+			writer.isPaused = true
 			sim.runFor(2 * lease.Duration)
-			for _, file := range files[1:] {
-				sim.requireWriter(file, writer)
-			}
-		})
+		},
+	} {
+		for _, writerSite := range []uint32{1, 2} {
+			t.Run(fmt.Sprint(name, " at site ", writerSite), func(t *testing.T) {
+				runScenario(t, func(sim *simulation) {
+					reader, writer, files := sim.startLeasedFiles(writerSite)
+					writer.isPaused = true
+					prepare(sim, writer, func() { reader.runTask(func() { reader.readFragment(files[0], query{}) }) })
+					for _, file := range files[1:] {
+						reader.startTask(func() { reader.readFragment(file, query{}) })
+					}
+					sim.runFor(2 * time.Second)
+					writer.resumeProcess()
+					sim.runFor(2 * lease.Duration)
+					for _, file := range files[1:] {
+						sim.requireWriter(file, writer)
+					}
+				})
+			})
+		}
 	}
 }
 

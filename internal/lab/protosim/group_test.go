@@ -9,6 +9,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/protocol/shard"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -146,7 +147,17 @@ func (replica *replica) deliverMessage(message *pb.Message) {
 	})
 }
 
+func (node *node) getMountLink(id uint64) shard.MountLink {
+	if slices.ContainsFunc(node.site.sim.mounts, func(mount *mount) bool { return mount.id == id && mount.IsConnected(node.machine.Node) }) {
+		return shard.LinkOpen
+	}
+	return shard.LinkLost
+}
+
 func (node *node) receiveFromMount(message *pb.Message) {
+	if node.machine.Process != nil && !node.isIsolated {
+		node.fencedMounts.RecordMessage(message.From.Mount)
+	}
 	if message.GetNodeHeartbeat() != nil {
 		node.receiveNodeHeartbeat(message)
 		return

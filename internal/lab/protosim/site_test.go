@@ -44,6 +44,7 @@ type node struct {
 	// latestFormat is that of the installed program, or 0 for format.Latest. formats belongs to the running process.
 	latestFormat format.Version
 	formats      *format.Tracker
+	fencedMounts *shard.FencedMounts
 }
 
 func newSite(sim *simulation, number uint32) *site {
@@ -96,6 +97,7 @@ func (site *site) hasQuorum() bool {
 func (node *node) startProcess() {
 	if node.machine.Process == nil {
 		node.formats = &format.Tracker{Latest: node.latestFormat}
+		node.fencedMounts = shard.NewFencedMounts(node.getMountLink)
 	}
 	if err := node.machine.Start(); err != nil {
 		node.site.sim.reportViolation("start node %d of site %d: %v", node.machine.Node, node.site.number, err)
@@ -178,6 +180,7 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 		Logger: slog.New(slog.DiscardHandler), MovesOnAccess: sim.movesOnAccess, CacheBudget: &shard.CacheBudget{MaxBytes: 128 << 20},
 	}
 	config.Paging, config.Formats, sim.formats.lastNode = sim.paging, replica.node.formats, replica.node
+	config.FencedMounts = replica.node.fencedMounts
 	config.RelayPolicy, config.SelectRelayNode = sim.relayPolicy, replica.selectRelayNode
 	config.RemovedSites, config.Sites = sim.getRemovedSiteMask(), fragment.ListSites(sim.getLostSiteMask()&^sim.getRemovedSiteMask())
 	for _, site := range sim.sites {

@@ -19,7 +19,11 @@ const (
 )
 
 // heartbeatRound collects the periodic heartbeats of one tick by node.
-type heartbeatRound struct{ nodes []nodeHeartbeat }
+type heartbeatRound struct {
+	nodes []nodeHeartbeat
+	// isBusy is pb.NodeHeartbeat.is_busy.
+	isBusy bool
+}
 
 type nodeHeartbeat struct {
 	*pb.NodeHeartbeat
@@ -59,6 +63,7 @@ func (session *Session) isUnused(now clock.Instant) bool {
 
 func (session *Session) sendNodeHeartbeats(round *heartbeatRound) {
 	for _, heartbeat := range round.nodes {
+		heartbeat.IsBusy = round.isBusy
 		session.env.Send(heartbeat.node, &pb.Message{
 			From: session.address, To: &pb.Address{Site: session.address.Site}, RequestId: session.lastRequestID.Add(1),
 			SentAtNs: int64(session.env.Now()), IsPeriodic: true, Body: &pb.Message_NodeHeartbeat{NodeHeartbeat: heartbeat.NodeHeartbeat},
@@ -83,6 +88,7 @@ func (session *Session) AddUsage(shardNumber uint32, usage *pb.Usage) {
 
 // scheduleHeartbeatLocked adds the periodic heartbeat that is due to round, or returns it if it must go to the leader itself.
 func (shard *shard) scheduleHeartbeatLocked(current tick, round *heartbeatRound) *pb.Message {
+	round.isBusy = round.isBusy || current.now.Sub(shard.lastRequest) < lease.RenewalInterval
 	switch {
 	case !current.isRenewalDue || current.isRoundSkipped:
 		return nil

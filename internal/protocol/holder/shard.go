@@ -47,7 +47,8 @@ type shard struct {
 	leadership outage.Leadership
 	// isUnreachable is true from the refusal of the requests until the next answer.
 	isUnreachable bool
-	lastUse       clock.Instant
+	// lastRequest is the latest use that needed a request.
+	lastUse, lastRequest clock.Instant
 	// lastHeartbeat is when the timers last sent one.
 	lastHeartbeat clock.Instant
 	// queryCount counts the calls of Read, and missCount those that waited for a request.
@@ -151,7 +152,7 @@ func (shard *shard) admitRequest(pending *request) (leader uint32, isAdmitted bo
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if !pending.message.GetLoad().GetIsForSite() && pending.message.GetWorkingSet() == nil { // These bring no lease to renew.
-		shard.lastUse = now
+		shard.lastUse, shard.lastRequest = now, now
 	}
 	if shard.session.isStopped.Load() {
 		shard.failRequestLocked(pending, nil)

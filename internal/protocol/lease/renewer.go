@@ -26,6 +26,8 @@ type renewalSlot struct {
 	// must not extend it. They share a word so that each renewal either precedes a recall, and counts
 	// for its deadline, or sees the bit.
 	state atomic.Int64
+	// lastRequest is the clock.Instant at which the mount last sent a request, to this shard or, by its heartbeat, to another.
+	lastRequest atomic.Int64
 }
 
 func (slot *renewalSlot) getExpiry() clock.Instant {
@@ -138,12 +140,15 @@ func (renewer *Renewer) TakeUsage() (usage []*pb.Usage) {
 	return usage
 }
 
-// renewSession appends the renewal of mount at shard to renewal, or returns false.
-func (renewer *Renewer) renewSession(mount uint64, shard uint32, now clock.Instant, renewal *pb.NodeRenewal) bool {
+// renewSession appends the renewal of the sender of request at shard to renewal, or returns false.
+func (renewer *Renewer) renewSession(request *pb.Message, shard uint32, now clock.Instant, renewal *pb.NodeRenewal) bool {
 	// An expiry that is read after the extension could have come with a recall that the extension has missed.
-	peerExpiries, slot := *renewer.peerExpiries.Load(), renewer.getSlot(mount)
+	peerExpiries, slot := *renewer.peerExpiries.Load(), renewer.getSlot(request.From.Mount)
 	if slot == nil || !slot.extendExpiry(now, false) {
 		return false
+	}
+	if request.GetNodeHeartbeat().GetIsBusy() {
+		slot.lastRequest.Store(int64(now))
 	}
 	siteMask := uint32(0)
 	for _, peer := range peerExpiries {
@@ -169,7 +174,7 @@ func AnswerNodeHeartbeat(request *pb.Message, now clock.Instant, getRenewer func
 	shardCount := len(heartbeat.GetShards())
 	renewal := &pb.NodeRenewal{Shards: make([]uint32, 0, shardCount), Sessions: make([]uint64, 0, shardCount), PeerSiteMasks: make([]uint32, 0, shardCount)}
 	for _, shard := range heartbeat.GetShards() {
-		if renewer := getRenewer(shard); renewer == nil || !renewer.renewSession(request.From.Mount, shard, now, renewal) {
+		if renewer := getRenewer(shard); renewer == nil || !renewer.renewSession(request, shard, now, renewal) {
 			declined = append(declined, &pb.Message{
 				From: request.From, To: &pb.Address{Site: site, Shard: shard}, RequestId: request.RequestId, SentAtNs: request.SentAtNs,
 				IsPeriodic: true, Format: request.Format, Body: &pb.Message_Heartbeat{Heartbeat: new(pb.Heartbeat)},

@@ -32,8 +32,9 @@ type Session struct {
 	Holder Holder
 	leases map[uint64]grantedLease
 	// recalls are unacknowledged. unsent is the part that TakeUnsent has not returned yet.
-	recalls map[uint64]pendingRecall
-	unsent  []*pb.LeaseSerial
+	recalls      map[uint64]pendingRecall
+	unsent       []*pb.LeaseSerial
+	summaryDelay time.Duration
 }
 
 type grantedLease struct {
@@ -51,6 +52,9 @@ type pendingRecall struct {
 type Table struct {
 	sessions map[Holder]*Session
 	renewer  *Renewer
+	// summarized has the mounts with a Summary, which outlasts their session. unsummarized has the sessions of the other mounts.
+	summarized   map[Holder]bool
+	unsummarized map[*Session]struct{}
 	// holders lists, by fragment, the sessions that have a lease or an unacknowledged recall.
 	holders    map[uint64]map[*Session]struct{}
 	parts      partIndex
@@ -69,6 +73,7 @@ func NewTable(term uint64, maxLeases int) *Table {
 	return &Table{
 		sessions: map[Holder]*Session{}, holders: map[uint64]map[*Session]struct{}{},
 		lastNumber: GetFirstSession(term), maxLeases: maxLeases, renewer: newRenewer(),
+		summarized: map[Holder]bool{}, unsummarized: map[*Session]struct{}{},
 	}
 }
 
@@ -91,12 +96,16 @@ func (table *Table) OpenSession(holder Holder, now clock.Instant) *Session {
 	session := table.sessions[holder]
 	if session == nil {
 		table.lastNumber++
-		session = &Session{Holder: holder, leases: map[uint64]grantedLease{}, recalls: map[uint64]pendingRecall{}}
+		session = &Session{Holder: holder, leases: map[uint64]grantedLease{}, recalls: map[uint64]pendingRecall{}, summaryDelay: minSummaryDelay}
 		session.Number = table.lastNumber
 		session.state.Store(int64(now) &^ blockedBit)
+		session.lastRequest.Store(int64(now))
 		table.sessions[holder] = session
 		if holder.Mount != 0 {
 			table.renewer.setSlot(holder.Mount, &session.renewalSlot)
+		}
+		if holder.Mount != 0 && !table.summarized[holder] {
+			table.unsummarized[session] = struct{}{}
 		}
 	}
 	return session
@@ -107,6 +116,7 @@ func (table *Table) CloseSession(session *Session) []uint64 {
 	session.blockRenewals()
 	table.renewer.RemoveMount(session.Holder.Mount)
 	delete(table.sessions, session.Holder)
+	delete(table.unsummarized, session)
 	recalled := slices.Sorted(maps.Keys(session.recalls))
 	leased := session.leases
 	table.leaseCount -= len(leased)
@@ -164,8 +174,11 @@ func (session *Session) Renew(receivedAt clock.Instant, sentAtNs int64, expiries
 	return renewal
 }
 
-// Grant gives session a lease on id, which ownerSite owns, and returns its serial.
+// Grant gives session a lease on id, which ownerSite owns, and returns its serial. It returns 0 if the holder has a Summary.
 func (table *Table) Grant(session *Session, id uint64, ownerSite uint32) uint64 {
+	if table.summarized[session.Holder] {
+		return 0
+	}
 	if table.leaseCount >= table.maxLeases {
 		table.evictLeases()
 	}

@@ -77,7 +77,7 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 	pointerRepair := newPointerRepairer(term, peers, rpc, locator)
 	resolver := newIntentResolver(term, peers, rpc)
 	coordinator := newCoordinator(term, peers, rpc, resolver)
-	registry := newHolderRegistry(term, table, peers, rpc)
+	registry := newHolderRegistry(term, table, peers, rpc, requests)
 	writers := newWriterQueue(term, peers)
 	sharing := newMutatorTracker(term)
 	grantor := newGrantor(term, table, cache, peers, registry, writers, sharing)

@@ -36,6 +36,8 @@ func (leader *Leader) Receive(message *pb.Message) {
 		leader.receiveReply(message)
 	case *pb.Message_Heartbeat:
 		leader.heartbeats.serveHeartbeat(message, body.Heartbeat)
+	case *pb.Message_FencedMount:
+		leader.receiveFenceNotice(message.From.Site, body.FencedMount)
 	case *pb.Message_Push:
 		leader.servePush(body.Push)
 	case *pb.Message_RecallAck:
@@ -63,6 +65,7 @@ func (leader *Leader) startRequest(request *pb.Message) {
 		return
 	}
 	leader.requests[key] = request
+	leader.table.RecordRequest(getHolder(from), leader.env.Now())
 	leader.scheduler.Go(func() {
 		leader.waitForLeaderLease()
 		reply := leader.serveRequest(request)

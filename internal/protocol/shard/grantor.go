@@ -115,7 +115,7 @@ func (grantor *grantor) attachSession(reply *pb.Reply, session *lease.Session, r
 
 func (grantor *grantor) receiveRecallAck(holder lease.Holder, ack *pb.RecallAck) {
 	if len(ack.GetRecalls()) == 0 && ack.GetSession() == lease.GetFirstSession(grantor.config.Term) {
-		grantor.registry.markReset(holder)
+		grantor.registry.receiveResetAck(holder)
 	}
 	for _, id := range grantor.table.Acknowledge(holder, ack) {
 		grantor.changed.Notify(id)
@@ -172,13 +172,13 @@ func exemptNobody(uint64) *lease.Session { return nil }
 
 // waitForAllHolders returns when no holder can use a recalled lease.
 func (freeze *freeze) waitForAllHolders() {
-	freeze.waitForHolders(freeze.grantor.registry.waitForRecovery)
+	freeze.waitForHolders(isAnyHolder)
 }
 
-// waitForHolders is waitForAllHolders, with the function that waits for the leases of earlier terms.
-func (freeze *freeze) waitForHolders(waitForEarlierTerms func()) {
+// waitForHolders is waitForAllHolders, for callers that know which holders can have leases of earlier terms.
+func (freeze *freeze) waitForHolders(mayHaveEarlierLease func(lease.Holder) bool) {
 	if len(freeze.ids) > 0 {
-		waitForEarlierTerms()
+		freeze.grantor.registry.waitForEarlierLeases(freeze.ids, mayHaveEarlierLease) // No mount has a lease on a part.
 		freeze.grantor.waitForRecalls(freeze.ids)
 		freeze.grantor.waitForRecalls(freeze.partKeys)
 		freeze.duration = freeze.grantor.env.Now().Sub(freeze.startedAt)
@@ -258,7 +258,7 @@ func (grantor *grantor) endPinLeases(directories ...uint64) (thaw func()) {
 		keys[index] = fragment.GetPinKey(directory)
 	}
 	frozen := grantor.freezeFragments(keys, exemptNobody)
-	frozen.waitForHolders(grantor.registry.waitForMountRecovery)
+	frozen.waitForHolders(isMount)
 	return frozen.thawFragments
 }
 

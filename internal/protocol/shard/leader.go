@@ -69,6 +69,8 @@ type Config struct {
 	Logger       *slog.Logger
 	// Formats is shared by the leaders of a process. If it is nil, the leader has its own.
 	Formats *format.Tracker
+	// FencedMounts is shared by the leaders of a process. If it is nil, each fence needs its own probes.
+	FencedMounts *FencedMounts
 	// GetSiteName names a site in refusals and explanations.
 	GetSiteName func(site uint32) string
 	// GetSiteSilence returns for how long the node has had no round trip with a site. A new leader
@@ -124,6 +126,9 @@ type Status struct {
 // NewLeader starts a leader. All entries of earlier terms must have been applied. Call RunTimers next.
 func NewLeader(config Config, env Environment) *Leader {
 	config.Formats = cmp.Or(config.Formats, new(format.Tracker))
+	if config.FencedMounts == nil {
+		config.FencedMounts = NewFencedMounts(func(uint64) MountLink { return LinkUnread })
+	}
 	leader := newLeader(config, env)
 	leader.recordActiveFormat(leader.view.GetFormat())
 	leader.registry.loadHolders()
@@ -132,6 +137,7 @@ func NewLeader(config Config, env Environment) *Leader {
 	leader.peers.inheritOutages()
 	leader.scheduler.Go(leader.createRoot)
 	leader.scheduler.Go(leader.registry.recoverLeases)
+	leader.scheduler.Go(leader.registry.runSummaries)
 	leader.scheduler.Go(leader.registry.watchSilentPeers)
 	leader.scheduler.Go(leader.registry.watchInheritedMounts)
 	leader.scheduler.Go(leader.runMaintenance)

@@ -25,6 +25,8 @@ type LeaseEnds struct {
 	peers [fragment.MaxSite + 1]clock.Instant
 	// exits has the latest mounts that have exited.
 	exits []mountExit
+	// summaries is indexed by mount.
+	summaries map[uint64]lease.Summary
 }
 
 type mountExit struct {
@@ -34,6 +36,7 @@ type mountExit struct {
 
 // RecordResult must get the result of each applied command, with the time after its commit.
 func (ends *LeaseEnds) RecordResult(result *state.Result, now clock.Instant) {
+	ends.recordSummaries(result)
 	if change := result.HolderRegistryChange; change != nil && change.Mount == 0 {
 		if ends.peers[change.Site] = 0; change.RemainingLeaseNs != nil {
 			ends.peers[change.Site] = now.Add(time.Duration(change.GetRemainingLeaseNs()))
@@ -41,6 +44,20 @@ func (ends *LeaseEnds) RecordResult(result *state.Result, now clock.Instant) {
 	} else if change.GetHasExited() {
 		ends.exits = ends.exits[max(len(ends.exits)+1-maxRecentExitCount, 0):]
 		ends.exits = append(ends.exits, mountExit{change.Mount, now.Add(lease.Duration + lease.DriftMargin)})
+	}
+}
+
+func (ends *LeaseEnds) recordSummaries(result *state.Result) {
+	if change := result.HolderRegistryChange; change != nil && !change.HasExited {
+		delete(ends.summaries, change.Mount)
+	}
+	if command := result.LeaseSummaries; command != nil {
+		if command.EndsEarlier || ends.summaries == nil {
+			ends.summaries = map[uint64]lease.Summary{}
+		}
+		for _, summary := range command.Summaries {
+			ends.summaries[summary.Mount] = summary.Hashes
+		}
 	}
 }
 
@@ -59,8 +76,11 @@ func (registry *holderRegistry) isRenewable(holder lease.Holder) bool {
 	return holder.Mount != 0 || holder.Site == registry.config.Site || registry.renewalStates[holder.Site] == renewalActive
 }
 
-// isEnrolled is false if holder is not in the registry, or is a peer whose renewals should resume.
+// isEnrolled is false if holder is not in the registry, is a mount that may have a summary, or is a peer whose renewals should resume.
 func (registry *holderRegistry) isEnrolled(holder lease.Holder) bool {
+	if holder.Mount != 0 && (!registry.areEarlierSummariesEnded || registry.table.IsSummarized(holder)) {
+		return false
+	}
 	return registry.registered[holder] && (registry.isRenewable(holder) || registry.peers.getCutSilence(holder.Site) >= suspensionTimeout)
 }
 

@@ -125,7 +125,11 @@ func (proxy *siteCache) propagateRecalls(site uint32, session uint64, invalidati
 	proxy.scheduler.Go(func() {
 		// Only mounts have leases from this site on remote fragments. Waiting for peers too would make two
 		// new leaders wait for each other's acknowledgement until the leases expire.
-		proxy.registry.waitForMountRecovery()
+		if isReset {
+			proxy.registry.waitForMountRecovery()
+		} else {
+			proxy.registry.waitForEarlierLeases(ids, isMount)
+		}
 		proxy.grantor.waitForRecalls(ids)
 		proxy.waitForLeaderLease()
 		ack := &pb.RecallAck{Session: session, Recalls: invalidation.Recalls}
@@ -149,7 +153,7 @@ func (proxy *siteCache) serveProxyMutation(request *pb.Message) *pb.Reply {
 		affected = proxy.listRemoteAffected(original)
 	}
 	frozen := proxy.grantor.freezeFragments(affected, func(id uint64) *lease.Session { return proxy.grantor.getKeptSession(request, id) })
-	frozen.waitForHolders(proxy.registry.waitForMountRecovery) // No peer has a lease from this site on a remote fragment.
+	frozen.waitForHolders(isMount) // No peer has a lease from this site on a remote fragment.
 	if original.GetUpdate().GetAcquireWrite() != nil {
 		if failure := proxy.rpc.checkWriterIsAlive(getHolder(request.From), request.Fragment, receivedAt); failure != nil {
 			frozen.thawFragments()
@@ -236,14 +240,14 @@ func listChangedParts(mutation *pb.Mutation) (keys []uint64) {
 }
 
 // relayProbe passes an owner's probe to a mount of this site, for as long as the owner repeats request. It returns
-// CODE_BUSY if the mount has sent only other messages, CODE_GONE if it has exited, and nil if it is silent.
+// CODE_BUSY if the mount has sent only other messages, CODE_GONE if isMountGone, and nil if it is silent.
 func (proxy *siteCache) relayProbe(request *pb.Message, probe *pb.Probe) *pb.Reply {
 	call := proxy.rpc.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: probe}})
 	defer proxy.rpc.closeCall(call)
 	hasSent, stopObserving := proxy.rpc.activity.observeMount(probe.Mount)
 	defer stopObserving()
 	for {
-		if !probe.AwaitsCloses && proxy.view.HasExited(probe.Mount) {
+		if !probe.AwaitsCloses && proxy.isMountGone(probe.Mount) {
 			return makeCode(pb.Code_CODE_GONE)
 		}
 		if probe.ReleaseFence != 0 {

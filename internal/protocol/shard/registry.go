@@ -32,14 +32,22 @@ type holderRegistry struct {
 	renewalStates [fragment.MaxSite + 1]renewalState
 	// unrecoveredHolders has the holders that may still use leases of an earlier term, with the end of those leases.
 	unrecoveredHolders map[lease.Holder]clock.Instant
-	// recovered is notified when the last holder leaves unrecoveredHolders, and mountsRecovered when the last mount does.
-	recovered, mountsRecovered task.Signal
-	mountWatchLocks            task.MutexMap[uint64]
+	// holderRecovered is notified for each holder that leaves unrecoveredHolders, and recovered for the last.
+	holderRecovered task.SignalMap[lease.Holder]
+	recovered       task.Signal
+	// earlierSummaries has, by mount, what some of those holders can have leased.
+	earlierSummaries map[uint64]lease.Summary
+	// areEarlierSummariesEnded permits grants to mounts.
+	areEarlierSummariesEnded bool
+	earlierSummariesEnded    task.Signal
+	// requests is that of the Leader.
+	requests        requestSet
+	mountWatchLocks task.MutexMap[uint64]
 }
 
-func newHolderRegistry(term *termContext, table *lease.Table, peers *peerSet, rpc *rpcClient) *holderRegistry {
+func newHolderRegistry(term *termContext, table *lease.Table, peers *peerSet, rpc *rpcClient, requests requestSet) *holderRegistry {
 	return &holderRegistry{
-		termContext: term, table: table, peers: peers, rpc: rpc,
+		termContext: term, table: table, peers: peers, rpc: rpc, requests: requests, holderRecovered: task.SignalMap[lease.Holder]{},
 		registered: map[lease.Holder]bool{}, unrecoveredHolders: map[lease.Holder]clock.Instant{},
 	}
 }
@@ -71,47 +79,47 @@ func (registry *holderRegistry) recoverLeases() {
 	}
 }
 
-func (registry *holderRegistry) waitForRecovery() {
-	for len(registry.unrecoveredHolders) > 0 {
-		registry.scheduler.Wait(&registry.recovered, task.Never)
-	}
-}
-
 // waitForMountRecovery returns when the mounts' leases of earlier terms have ended.
 func (registry *holderRegistry) waitForMountRecovery() {
-	for registry.hasUnrecoveredMount() {
-		registry.scheduler.Wait(&registry.mountsRecovered, task.Never)
+	for _, holder := range slices.SortedFunc(maps.Keys(registry.unrecoveredHolders), lease.Holder.Compare) {
+		for holder.Mount != 0 && registry.unrecoveredHolders[holder] != 0 {
+			registry.holderRecovered.Wait(registry.scheduler, holder, task.Never)
+		}
 	}
 }
 
-func (registry *holderRegistry) hasUnrecoveredMount() bool {
-	for holder := range registry.unrecoveredHolders {
-		if holder.Mount != 0 {
-			return true
-		}
+// receiveResetAck opens the session of a mount at once. The mount is in use, and would otherwise leave the registry
+// and return to it, which costs two log entries.
+func (registry *holderRegistry) receiveResetAck(holder lease.Holder) {
+	if holder.Mount != 0 && registry.unrecoveredHolders[holder] != 0 {
+		registry.table.OpenSession(holder, registry.env.Now())
 	}
-	return false
+	registry.markReset(holder)
 }
 
 func (registry *holderRegistry) markReset(holder lease.Holder) {
 	if registry.unrecoveredHolders[holder] == 0 {
 		return
 	}
+	delete(registry.earlierSummaries, holder.Mount)
+	registry.holderRecovered.Notify(holder)
 	if delete(registry.unrecoveredHolders, holder); len(registry.unrecoveredHolders) == 0 {
 		registry.recovered.Notify()
-	}
-	if !registry.hasUnrecoveredMount() {
-		registry.mountsRecovered.Notify()
 	}
 }
 
 func (registry *holderRegistry) proposeChange(holder lease.Holder, remove bool) {
 	change := &pb.ChangeHolderRegistry{Site: holder.Site, Mount: holder.Mount, Remove: remove, ChangesRegistration: holder.Mount != 0 && !remove}
 	registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
+	registry.table.DropSummary(holder)
 }
 
-// enrollHolder adds holder to the registry, so that getSession succeeds, and resumes the renewals of a peer.
+// enrollHolder adds holder to the registry, so that getSession succeeds. It also ends the summary of a mount, and resumes the renewals of a peer.
 func (registry *holderRegistry) enrollHolder(holder lease.Holder) {
+	if holder.Mount != 0 && !registry.areEarlierSummariesEnded {
+		registry.waitUntilEarlierSummariesEnd()
+		registry.waitForLeaderLease()
+	}
 	if registry.isEnrolled(holder) {
 		return
 	}
@@ -158,9 +166,9 @@ func (registry *holderRegistry) serveExitReport(holder lease.Holder) *pb.Reply {
 	return new(pb.Reply)
 }
 
-// getSession returns the session of holder, or nil if holder is not in the registry.
+// getSession returns the session of holder, or nil if holder may not get leases yet.
 func (registry *holderRegistry) getSession(holder lease.Holder) *lease.Session {
-	if !registry.registered[holder] {
+	if !registry.registered[holder] || holder.Mount != 0 && !registry.areEarlierSummariesEnded {
 		return nil
 	}
 	return registry.table.OpenSession(holder, registry.env.Now())
@@ -173,8 +181,11 @@ func (registry *holderRegistry) isChanging(holder lease.Holder) bool {
 
 // loadHolders reads the holders of earlier terms.
 func (registry *holderRegistry) loadHolders() {
+	registry.earlierSummaries, registry.areEarlierSummariesEnded = maps.Clone(registry.config.LeaseEnds.summaries), true
+	registry.config.LeaseEnds.summaries = nil // The replica keeps changing its map.
 	registry.view.ScanHolderRegistry(func(site uint32, mount uint64) {
 		holder := lease.Holder{Site: site, Mount: mount}
 		registry.registered[holder], registry.unrecoveredHolders[holder] = true, registry.getEarlierLeaseEnd(holder)
+		registry.areEarlierSummariesEnded = registry.areEarlierSummariesEnded && mount == 0
 	})
 }

@@ -168,6 +168,9 @@ func (fencer *fencer) runWatch(key watchKey, current *watch) {
 	if !fencer.probeMount(key, current) {
 		return
 	}
+	if current.unansweredCount >= silenceProbeCount {
+		fencer.announceFence(key.holder)
+	}
 	fencer.status.FenceCount++
 	fencer.config.Logger.Warn("fencing a mount that does not answer",
 		"fragment", fragment.Format(key.fragment), "mount", key.holder.Mount, "mount_site", key.holder.Site)
@@ -210,7 +213,7 @@ func (fencer *fencer) probeMount(key watchKey, current *watch) (needsFence bool)
 		switch {
 		case current.refusedAt != 0 && fencer.env.Now().Sub(current.requestedAt) > unusedWatchTimeout:
 			return false
-		case fencer.isSilent(key.holder.Site, current) || key.holder.Site == fencer.config.Site && fencer.view.HasExited(key.holder.Mount):
+		case fencer.isSilent(key.holder.Site, current) || key.holder.Site == fencer.config.Site && fencer.isMountGone(key.holder.Mount):
 			return current.isAwaited
 		}
 		fencer.sendOneWay(fencer.rpc.getProbeAddress(key.holder), fencer.rpc.makeCopy(call))

@@ -36,6 +36,8 @@ type Result struct {
 	SlicePatches map[uint64]*pb.SlicePatch
 	// HolderRegistryChange is the command, if it was one.
 	HolderRegistryChange *pb.ChangeHolderRegistry
+	// LeaseSummaries is the command, if it was one.
+	LeaseSummaries *pb.SummarizeLeases
 }
 
 // machine applies one command.
@@ -98,6 +100,8 @@ func ApplyInProgram(latest format.Version, site, shard uint32, store kv.Store, i
 		if change.HasExited {
 			state.recordExit(change.Mount)
 		}
+	case *pb.Command_SummarizeLeases:
+		result.LeaseSummaries = kind.SummarizeLeases
 	case *pb.Command_StoreWorkingSet:
 		state.storeWorkingSet(kind.StoreWorkingSet)
 	case *pb.Command_StorePin:

@@ -378,6 +378,7 @@ type Message struct {
 	//	*Message_ReadPage
 	//	*Message_NodeHeartbeat
 	//	*Message_NodeRenewal
+	//	*Message_FencedMount
 	//	*Message_Recalls
 	//	*Message_Probe
 	//	*Message_AuditExtents
@@ -632,6 +633,15 @@ func (x *Message) GetNodeRenewal() *NodeRenewal {
 	return nil
 }
 
+func (x *Message) GetFencedMount() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Message_FencedMount); ok {
+			return x.FencedMount
+		}
+	}
+	return 0
+}
+
 func (x *Message) GetRecalls() *Recalls {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Recalls); ok {
@@ -866,6 +876,11 @@ type Message_NodeRenewal struct {
 	NodeRenewal *NodeRenewal `protobuf:"bytes,141,opt,name=node_renewal,json=nodeRenewal,proto3,oneof"`
 }
 
+type Message_FencedMount struct {
+	// fenced_mount, between shards, is a mount of the receiver's site that was fenced for its silence. It has no reply.
+	FencedMount uint64 `protobuf:"fixed64,142,opt,name=fenced_mount,json=fencedMount,proto3,oneof"`
+}
+
 type Message_Recalls struct {
 	// Requests to lease holders and write lease holders.
 	Recalls *Recalls `protobuf:"bytes,23,opt,name=recalls,proto3,oneof"`
@@ -975,6 +990,8 @@ func (*Message_ReadPage) isMessage_Body() {}
 func (*Message_NodeHeartbeat) isMessage_Body() {}
 
 func (*Message_NodeRenewal) isMessage_Body() {}
+
+func (*Message_FencedMount) isMessage_Body() {}
 
 func (*Message_Recalls) isMessage_Body() {}
 
@@ -3324,9 +3341,11 @@ func (x *Heartbeat) GetHasExited() bool {
 // NodeHeartbeat stands for a periodic Heartbeat to each of shards. The node answers for those that need only a
 // renewal with one NodeRenewal, and passes a Heartbeat to each of the others.
 type NodeHeartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	Usage         []*ShardUsage          `protobuf:"bytes,2,rep,name=usage,proto3" json:"usage,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Usage  []*ShardUsage          `protobuf:"bytes,2,rep,name=usage,proto3" json:"usage,omitempty"`
+	// is_busy states that the mount has just sent a request to some shard, which postpones its LeaseSummary at all of them.
+	IsBusy        bool `protobuf:"varint,3,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3373,6 +3392,13 @@ func (x *NodeHeartbeat) GetUsage() []*ShardUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *NodeHeartbeat) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
 }
 
 type ShardUsage struct {
@@ -3814,7 +3840,7 @@ func (x *RecallAck) GetRecalls() []*LeaseSerial {
 
 // Probe asks whether a mount is alive. The mount replies at once. A mount that answers no probe
 // for a lease duration, and sends nothing else, is fenced. A shard that relays a probe answers CODE_BUSY
-// if the mount has sent only other messages, and CODE_GONE if it has exited.
+// if the mount has sent only other messages, and CODE_GONE if it has exited, or has been silent since a fence.
 type Probe struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Mount    uint64                 `protobuf:"fixed64,1,opt,name=mount,proto3" json:"mount,omitempty"`
@@ -5273,7 +5299,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\x87\x10\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xad\x10\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -5306,7 +5332,8 @@ const file_message_proto_rawDesc = "" +
 	"workingSet\x12/\n" +
 	"\tread_page\x18x \x01(\v2\x10.roamfs.ReadPageH\x00R\breadPage\x12?\n" +
 	"\x0enode_heartbeat\x18\x8c\x01 \x01(\v2\x15.roamfs.NodeHeartbeatH\x00R\rnodeHeartbeat\x129\n" +
-	"\fnode_renewal\x18\x8d\x01 \x01(\v2\x13.roamfs.NodeRenewalH\x00R\vnodeRenewal\x12+\n" +
+	"\fnode_renewal\x18\x8d\x01 \x01(\v2\x13.roamfs.NodeRenewalH\x00R\vnodeRenewal\x12$\n" +
+	"\ffenced_mount\x18\x8e\x01 \x01(\x06H\x00R\vfencedMount\x12+\n" +
 	"\arecalls\x18\x17 \x01(\v2\x0f.roamfs.RecallsH\x00R\arecalls\x12%\n" +
 	"\x05probe\x18\x18 \x01(\v2\r.roamfs.ProbeH\x00R\x05probe\x12;\n" +
 	"\raudit_extents\x18\x19 \x01(\v2\x14.roamfs.AuditExtentsH\x00R\fauditExtents\x12+\n" +
@@ -5545,10 +5572,11 @@ const file_message_proto_rawDesc = "" +
 	"\x05usage\x18\x01 \x03(\v2\r.roamfs.UsageR\x05usage\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x1d\n" +
 	"\n" +
-	"has_exited\x18\x03 \x01(\bR\thasExited\"Q\n" +
+	"has_exited\x18\x03 \x01(\bR\thasExited\"j\n" +
 	"\rNodeHeartbeat\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12(\n" +
-	"\x05usage\x18\x02 \x03(\v2\x12.roamfs.ShardUsageR\x05usage\"G\n" +
+	"\x05usage\x18\x02 \x03(\v2\x12.roamfs.ShardUsageR\x05usage\x12\x17\n" +
+	"\ais_busy\x18\x03 \x01(\bR\x06isBusy\"G\n" +
 	"\n" +
 	"ShardUsage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
@@ -5954,6 +5982,7 @@ func file_message_proto_init() {
 		(*Message_ReadPage)(nil),
 		(*Message_NodeHeartbeat)(nil),
 		(*Message_NodeRenewal)(nil),
+		(*Message_FencedMount)(nil),
 		(*Message_Recalls)(nil),
 		(*Message_Probe)(nil),
 		(*Message_AuditExtents)(nil),

@@ -184,6 +184,15 @@ func (m *Message_NodeRenewal) CloneVT() isMessage_Body {
 	return r
 }
 
+func (m *Message_FencedMount) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_FencedMount)(nil)
+	}
+	r := new(Message_FencedMount)
+	r.FencedMount = m.FencedMount
+	return r
+}
+
 func (m *Message_Recalls) CloneVT() isMessage_Body {
 	if m == nil {
 		return (*Message_Recalls)(nil)
@@ -1127,6 +1136,7 @@ func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 		return (*NodeHeartbeat)(nil)
 	}
 	r := new(NodeHeartbeat)
+	r.IsBusy = m.IsBusy
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2899,6 +2909,21 @@ func (m *Message_NodeRenewal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xea
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Message_FencedMount) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_FencedMount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FencedMount))
+	i--
+	dAtA[i] = 0x8
+	i--
+	dAtA[i] = 0xf1
 	return len(dAtA) - i, nil
 }
 func (m *Reply) MarshalVT() (dAtA []byte, err error) {
@@ -5237,6 +5262,16 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBusy {
+		i--
+		if m.IsBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Usage) > 0 {
 		for iNdEx := len(m.Usage) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Usage[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7542,6 +7577,15 @@ func (m *Message_NodeRenewal) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Message_FencedMount) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
 func (m *Reply) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8496,6 +8540,9 @@ func (m *NodeHeartbeat) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsBusy {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10873,6 +10920,17 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Message_NodeRenewal{NodeRenewal: v}
 			}
 			iNdEx = postIndex
+		case 142:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedMount", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Body = &Message_FencedMount{FencedMount: v}
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Format", wireType)
@@ -16320,6 +16378,26 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22007,6 +22085,17 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Message_NodeRenewal{NodeRenewal: v}
 			}
 			iNdEx = postIndex
+		case 142:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedMount", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Body = &Message_FencedMount{FencedMount: v}
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Format", wireType)
@@ -27441,6 +27530,26 @@ func (m *NodeHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

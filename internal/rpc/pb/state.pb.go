@@ -41,6 +41,7 @@ type Command struct {
 	//	*Command_TrimOutbox
 	//	*Command_UpdatePointers
 	//	*Command_ChangeHolderRegistry
+	//	*Command_SummarizeLeases
 	//	*Command_StorePin
 	//	*Command_RevokePin
 	//	*Command_DropPins
@@ -196,6 +197,15 @@ func (x *Command) GetChangeHolderRegistry() *ChangeHolderRegistry {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ChangeHolderRegistry); ok {
 			return x.ChangeHolderRegistry
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSummarizeLeases() *SummarizeLeases {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SummarizeLeases); ok {
+			return x.SummarizeLeases
 		}
 	}
 	return nil
@@ -371,6 +381,10 @@ type Command_ChangeHolderRegistry struct {
 	ChangeHolderRegistry *ChangeHolderRegistry `protobuf:"bytes,10,opt,name=change_holder_registry,json=changeHolderRegistry,proto3,oneof"`
 }
 
+type Command_SummarizeLeases struct {
+	SummarizeLeases *SummarizeLeases `protobuf:"bytes,140,opt,name=summarize_leases,json=summarizeLeases,proto3,oneof"`
+}
+
 type Command_StorePin struct {
 	// store_pin is the directory's Inode right after its owner granted the pin.
 	StorePin *Inode `protobuf:"bytes,11,opt,name=store_pin,json=storePin,proto3,oneof"`
@@ -447,6 +461,8 @@ func (*Command_TrimOutbox) isCommand_Kind() {}
 func (*Command_UpdatePointers) isCommand_Kind() {}
 
 func (*Command_ChangeHolderRegistry) isCommand_Kind() {}
+
+func (*Command_SummarizeLeases) isCommand_Kind() {}
 
 func (*Command_StorePin) isCommand_Kind() {}
 
@@ -1875,6 +1891,114 @@ func (x *ChangeHolderRegistry) GetHasExited() bool {
 	return false
 }
 
+// SummarizeLeases changes no row. Replicas keep its summaries in memory, for the next leader.
+type SummarizeLeases struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// ends_earlier ends the summaries of all earlier entries.
+	EndsEarlier   bool            `protobuf:"varint,1,opt,name=ends_earlier,json=endsEarlier,proto3" json:"ends_earlier,omitempty"`
+	Summaries     []*LeaseSummary `protobuf:"bytes,2,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SummarizeLeases) Reset() {
+	*x = SummarizeLeases{}
+	mi := &file_state_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummarizeLeases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummarizeLeases) ProtoMessage() {}
+
+func (x *SummarizeLeases) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummarizeLeases.ProtoReflect.Descriptor instead.
+func (*SummarizeLeases) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SummarizeLeases) GetEndsEarlier() bool {
+	if x != nil {
+		return x.EndsEarlier
+	}
+	return false
+}
+
+func (x *SummarizeLeases) GetSummaries() []*LeaseSummary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+// LeaseSummary states that mount has no lease outside hashes, a lease.Summary, and gets none before an
+// entry ends this summary. A ChangeHolderRegistry of mount does, unless it reports an exit.
+type LeaseSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mount         uint64                 `protobuf:"fixed64,1,opt,name=mount,proto3" json:"mount,omitempty"`
+	Hashes        []uint32               `protobuf:"fixed32,2,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseSummary) Reset() {
+	*x = LeaseSummary{}
+	mi := &file_state_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseSummary) ProtoMessage() {}
+
+func (x *LeaseSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseSummary.ProtoReflect.Descriptor instead.
+func (*LeaseSummary) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LeaseSummary) GetMount() uint64 {
+	if x != nil {
+		return x.Mount
+	}
+	return 0
+}
+
+func (x *LeaseSummary) GetHashes() []uint32 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 // Pin is a site's durable copy of the permissions and the parent link of a directory that another
 // site owns. The owner revokes it before it changes either.
 type Pin struct {
@@ -1891,7 +2015,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2027,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2040,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{23}
+	return file_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Pin) GetInode() *Inode {
@@ -1945,7 +2069,7 @@ var File_state_proto protoreflect.FileDescriptor
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\x1a\x11transaction.proto\"\xec\v\n" +
+	"seal.proto\x1a\x11transaction.proto\"\xb3\f\n" +
 	"\aCommand\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x121\n" +
 	"\x14writer_latest_format\x18\xc9\x01 \x01(\rR\x12writerLatestFormat\x125\n" +
@@ -1961,7 +2085,8 @@ const file_state_proto_rawDesc = "" +
 	"trimOutbox\x12A\n" +
 	"\x0fupdate_pointers\x18\t \x01(\v2\x16.roamfs.UpdatePointersH\x00R\x0eupdatePointers\x12T\n" +
 	"\x16change_holder_registry\x18\n" +
-	" \x01(\v2\x1c.roamfs.ChangeHolderRegistryH\x00R\x14changeHolderRegistry\x12,\n" +
+	" \x01(\v2\x1c.roamfs.ChangeHolderRegistryH\x00R\x14changeHolderRegistry\x12E\n" +
+	"\x10summarize_leases\x18\x8c\x01 \x01(\v2\x17.roamfs.SummarizeLeasesH\x00R\x0fsummarizeLeases\x12,\n" +
 	"\tstore_pin\x18\v \x01(\v2\r.roamfs.InodeH\x00R\bstorePin\x122\n" +
 	"\n" +
 	"revoke_pin\x18\f \x01(\v2\x11.roamfs.RevokePinH\x00R\trevokePin\x123\n" +
@@ -2084,7 +2209,13 @@ const file_state_proto_rawDesc = "" +
 	"\x14changes_registration\x18\b \x01(\bR\x13changesRegistration\x12\x1d\n" +
 	"\n" +
 	"has_exited\x18\t \x01(\bR\thasExitedB\x15\n" +
-	"\x13_remaining_lease_ns\"\x8a\x01\n" +
+	"\x13_remaining_lease_ns\"h\n" +
+	"\x0fSummarizeLeases\x12!\n" +
+	"\fends_earlier\x18\x01 \x01(\bR\vendsEarlier\x122\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x14.roamfs.LeaseSummaryR\tsummaries\"<\n" +
+	"\fLeaseSummary\x12\x14\n" +
+	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\aR\x06hashes\"\x8a\x01\n" +
 	"\x03Pin\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12*\n" +
 	"\x11revoked_pin_clock\x18\x02 \x01(\x04R\x0frevokedPinClock\x122\n" +
@@ -2102,7 +2233,7 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_state_proto_goTypes = []any{
 	(*Command)(nil),              // 0: roamfs.Command
 	(*DropLoanBackups)(nil),      // 1: roamfs.DropLoanBackups
@@ -2127,88 +2258,92 @@ var file_state_proto_goTypes = []any{
 	(*TrimOutbox)(nil),           // 20: roamfs.TrimOutbox
 	(*UpdatePointers)(nil),       // 21: roamfs.UpdatePointers
 	(*ChangeHolderRegistry)(nil), // 22: roamfs.ChangeHolderRegistry
-	(*Pin)(nil),                  // 23: roamfs.Pin
-	(*Prepare)(nil),              // 24: roamfs.Prepare
-	(*Resolve)(nil),              // 25: roamfs.Resolve
-	(*TransactionID)(nil),        // 26: roamfs.TransactionID
-	(*Inode)(nil),                // 27: roamfs.Inode
-	(*RevokePin)(nil),            // 28: roamfs.RevokePin
-	(*StoredWorkingSet)(nil),     // 29: roamfs.StoredWorkingSet
-	(*Recover)(nil),              // 30: roamfs.Recover
-	(*EntryBatch)(nil),           // 31: roamfs.EntryBatch
-	(*EntryCopy)(nil),            // 32: roamfs.EntryCopy
-	(*Pointer)(nil),              // 33: roamfs.Pointer
-	(*MoveOrder)(nil),            // 34: roamfs.MoveOrder
-	(*Origin)(nil),               // 35: roamfs.Origin
-	(*FreezeTree)(nil),           // 36: roamfs.FreezeTree
-	(*Credentials)(nil),          // 37: roamfs.Credentials
-	(*Reference)(nil),            // 38: roamfs.Reference
-	(*Operation)(nil),            // 39: roamfs.Operation
-	(*Decision)(nil),             // 40: roamfs.Decision
-	(*Slice)(nil),                // 41: roamfs.Slice
-	(*Abandoned)(nil),            // 42: roamfs.Abandoned
-	(Code)(0),                    // 43: roamfs.Code
-	(*Extent)(nil),               // 44: roamfs.Extent
-	(*Entry)(nil),                // 45: roamfs.Entry
-	(*Deliver)(nil),              // 46: roamfs.Deliver
+	(*SummarizeLeases)(nil),      // 23: roamfs.SummarizeLeases
+	(*LeaseSummary)(nil),         // 24: roamfs.LeaseSummary
+	(*Pin)(nil),                  // 25: roamfs.Pin
+	(*Prepare)(nil),              // 26: roamfs.Prepare
+	(*Resolve)(nil),              // 27: roamfs.Resolve
+	(*TransactionID)(nil),        // 28: roamfs.TransactionID
+	(*Inode)(nil),                // 29: roamfs.Inode
+	(*RevokePin)(nil),            // 30: roamfs.RevokePin
+	(*StoredWorkingSet)(nil),     // 31: roamfs.StoredWorkingSet
+	(*Recover)(nil),              // 32: roamfs.Recover
+	(*EntryBatch)(nil),           // 33: roamfs.EntryBatch
+	(*EntryCopy)(nil),            // 34: roamfs.EntryCopy
+	(*Pointer)(nil),              // 35: roamfs.Pointer
+	(*MoveOrder)(nil),            // 36: roamfs.MoveOrder
+	(*Origin)(nil),               // 37: roamfs.Origin
+	(*FreezeTree)(nil),           // 38: roamfs.FreezeTree
+	(*Credentials)(nil),          // 39: roamfs.Credentials
+	(*Reference)(nil),            // 40: roamfs.Reference
+	(*Operation)(nil),            // 41: roamfs.Operation
+	(*Decision)(nil),             // 42: roamfs.Decision
+	(*Slice)(nil),                // 43: roamfs.Slice
+	(*Abandoned)(nil),            // 44: roamfs.Abandoned
+	(Code)(0),                    // 45: roamfs.Code
+	(*Extent)(nil),               // 46: roamfs.Extent
+	(*Entry)(nil),                // 47: roamfs.Entry
+	(*Deliver)(nil),              // 48: roamfs.Deliver
 }
 var file_state_proto_depIdxs = []int32{
 	9,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
 	10, // 1: roamfs.Command.execute:type_name -> roamfs.Execute
-	24, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
-	25, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
-	26, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
+	26, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
+	27, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
+	28, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
 	16, // 5: roamfs.Command.release:type_name -> roamfs.Release
 	19, // 6: roamfs.Command.install:type_name -> roamfs.Install
 	20, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
 	21, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
 	22, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
-	27, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
-	28, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
-	7,  // 12: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
-	8,  // 13: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
-	29, // 14: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
-	3,  // 15: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
-	4,  // 16: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
-	5,  // 17: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
-	6,  // 18: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
-	30, // 19: roamfs.Command.recover:type_name -> roamfs.Recover
-	31, // 20: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
-	32, // 21: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
-	1,  // 22: roamfs.Command.drop_loan_backups:type_name -> roamfs.DropLoanBackups
-	2,  // 23: roamfs.Command.set_move_orders:type_name -> roamfs.SetMoveOrders
-	33, // 24: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
-	34, // 25: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
-	35, // 26: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	27, // 27: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	36, // 28: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	37, // 29: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	38, // 30: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	38, // 31: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	38, // 32: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	35, // 33: roamfs.Execute.origin:type_name -> roamfs.Origin
-	39, // 34: roamfs.Execute.operations:type_name -> roamfs.Operation
-	40, // 35: roamfs.Execute.decision:type_name -> roamfs.Decision
-	15, // 36: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	41, // 37: roamfs.SlicePage.slices:type_name -> roamfs.Slice
-	24, // 38: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	12, // 39: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	15, // 40: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	42, // 41: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	43, // 42: roamfs.Outcome.code:type_name -> roamfs.Code
-	17, // 43: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	44, // 44: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	18, // 45: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
-	45, // 46: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
-	46, // 47: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	33, // 48: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	27, // 49: roamfs.Pin.inode:type_name -> roamfs.Inode
-	27, // 50: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	23, // 10: roamfs.Command.summarize_leases:type_name -> roamfs.SummarizeLeases
+	29, // 11: roamfs.Command.store_pin:type_name -> roamfs.Inode
+	30, // 12: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
+	7,  // 13: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
+	8,  // 14: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
+	31, // 15: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
+	3,  // 16: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
+	4,  // 17: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
+	5,  // 18: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
+	6,  // 19: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
+	32, // 20: roamfs.Command.recover:type_name -> roamfs.Recover
+	33, // 21: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
+	34, // 22: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
+	1,  // 23: roamfs.Command.drop_loan_backups:type_name -> roamfs.DropLoanBackups
+	2,  // 24: roamfs.Command.set_move_orders:type_name -> roamfs.SetMoveOrders
+	35, // 25: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
+	36, // 26: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
+	37, // 27: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	29, // 28: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	38, // 29: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	39, // 30: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	40, // 31: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	40, // 32: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	40, // 33: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	37, // 34: roamfs.Execute.origin:type_name -> roamfs.Origin
+	41, // 35: roamfs.Execute.operations:type_name -> roamfs.Operation
+	42, // 36: roamfs.Execute.decision:type_name -> roamfs.Decision
+	15, // 37: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	43, // 38: roamfs.SlicePage.slices:type_name -> roamfs.Slice
+	26, // 39: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	12, // 40: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	15, // 41: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	44, // 42: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	45, // 43: roamfs.Outcome.code:type_name -> roamfs.Code
+	17, // 44: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	46, // 45: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	18, // 46: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
+	47, // 47: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
+	48, // 48: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	35, // 49: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	24, // 50: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
+	29, // 51: roamfs.Pin.inode:type_name -> roamfs.Inode
+	29, // 52: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2233,6 +2368,7 @@ func file_state_proto_init() {
 		(*Command_TrimOutbox)(nil),
 		(*Command_UpdatePointers)(nil),
 		(*Command_ChangeHolderRegistry)(nil),
+		(*Command_SummarizeLeases)(nil),
 		(*Command_StorePin)(nil),
 		(*Command_RevokePin)(nil),
 		(*Command_DropPins)(nil),
@@ -2255,7 +2391,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,6 +47,13 @@ func (conn *Conn) GetSendState() (SendState, error) {
 	return SendState{usableBytes - unsentBytes, unsentBytes, int64(info.Bytes_retrans)}, nil
 }
 
+// IsAcknowledged is false once the connection has ended, and while the peer's kernel lets retransmission timeouts expire.
+// That of a stopped process still acknowledges.
+func (conn *Conn) IsAcknowledged() bool {
+	info, err := conn.readTCPInfo()
+	return err == nil && info.Retransmits == 0
+}
+
 func (conn *Conn) controlSocket(syscallName string, control func(descriptor int) error) error {
 	var controlErr error
 	err := conn.socket.raw.Control(func(descriptor uintptr) { controlErr = control(int(descriptor)) })

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/shard"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 )
@@ -48,6 +49,21 @@ func (table *mountTable) getConnLocked(route mountRoute) *transport.Conn {
 		return conn
 	}
 	return table.connByRoute[route.getAlternative()]
+}
+
+// getLink takes the better of the mount's two connections.
+func (table *mountTable) getLink(mount uint64) shard.MountLink {
+	link := shard.LinkLost
+	for _, isHeartbeat := range []bool{false, true} {
+		switch conn := table.getConn(mountRoute{mount, isHeartbeat}); {
+		case conn == nil:
+		case conn.HasUnreadBytes():
+			return shard.LinkUnread
+		case conn.IsAcknowledged():
+			link = shard.LinkOpen
+		}
+	}
+	return link
 }
 
 func (table *mountTable) isBound(route mountRoute, conn *transport.Conn) bool {

@@ -216,7 +216,7 @@ func (replica *shardReplica) restartLeader() {
 			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence, GetSendRate: replica.node.gateway.GetSendRate,
 			GetStarvationAllowance: replica.node.endpoint.GetStarvationAllowance,
 			CacheBudget:            &replica.node.cacheBudget, LeaseEnds: replica.leaseEnds, ReportRollback: replica.node.admission.recordLastingObjection,
-			Formats: &replica.node.formats, Paging: replica.node.paging, LoggedOutages: replica.outages,
+			Formats: &replica.node.formats, FencedMounts: replica.node.router.fenced, Paging: replica.node.paging, LoggedOutages: replica.outages,
 			RelayPolicy: replica.node.relayPolicy, SelectRelayNode: func(mount uint64) uint32 { return replica.node.selectRelayNode(replica.number, mount) },
 		}, environment)
 		environment.leader = replica.leader

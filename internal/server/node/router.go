@@ -6,6 +6,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/protocol/shard"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 )
@@ -22,6 +23,7 @@ const (
 type router struct {
 	node   *Node
 	mounts *mountTable
+	fenced *shard.FencedMounts
 	held   heldMessages
 	relays relayTable
 	// requestCount is pb.NodeStatus.request_count.
@@ -29,7 +31,8 @@ type router struct {
 }
 
 func newRouter(node *Node) *router {
-	return &router{node: node, mounts: newMountTable(), held: heldMessages{byShard: map[uint32][]heldMessage{}}, relays: relayTable{hosts: map[uint32]*relayHost{}}}
+	mounts := newMountTable()
+	return &router{node: node, mounts: mounts, fenced: shard.NewFencedMounts(mounts.getLink), held: heldMessages{byShard: map[uint32][]heldMessage{}}, relays: relayTable{hosts: map[uint32]*relayHost{}}}
 }
 
 // receiveFromMount delivers a request only to a local leader: a mount is told where the leader is.
@@ -40,6 +43,9 @@ func (router *router) receiveFromMount(conn *transport.Conn, payload []byte) err
 	}
 	if err := authorizeMessage(conn.GetPeerIdentity(), message); err != nil {
 		return err
+	}
+	if !message.GetHeartbeat().GetHasExited() {
+		router.fenced.RecordMessage(message.From.Mount)
 	}
 	if err := router.mounts.bindSender(message, conn); err != nil || message.Body == nil {
 		return err

@@ -1,0 +1,72 @@
+package protosim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// startQuietReader returns two files of one shard, and a mount that has read the first long enough ago to have a summary.
+func (sim *simulation) startQuietReader() (saver, reader *mount, readFile, otherFile uint64) {
+	sim.startCluster(topology{siteCount: 1, shardCount: 1})
+	saver, reader = sim.startMount(1, largeCacheBytes), sim.startMount(1, largeCacheBytes)
+	_, readFile = saver.createPopulated("read")
+	_, otherFile = saver.createPopulated("other")
+	reader.runTask(func() { reader.readFragment(readFile, query{}) })
+	sim.runFor(2 * time.Second)
+	return saver, reader, readFile, otherFile
+}
+
+// requireSaveAfterExpiry saves file while reader, which has a lease on it, is isolated and its shard's leader fails.
+// The simulation checks each read against the saved version.
+func (sim *simulation) requireSaveAfterExpiry(saver, reader *mount, file uint64) {
+	reader.isIsolated = true
+	restart := crashNode(saver.site.groups[0].leader.node)
+	start := sim.loop.GetElapsedTime()
+	saver.runTask(func() { saver.expectSuccess("save", saver.saveFile(file, true)) })
+	if duration := sim.loop.GetElapsedTime() - start; duration < lease.Duration {
+		sim.reportViolation("the save of a leased file took %v, expected at least %v", duration, lease.Duration)
+	}
+	reader.runTask(func() { reader.readFragment(file, query{}) })
+	restart()
+}
+
+func TestNewLeaderDoesNotWaitForAHungReaderOfOtherFiles(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		saver, reader, _, otherFile := sim.startQuietReader()
+		reader.isPaused = true
+		restart := crashNode(saver.site.groups[0].leader.node)
+		saver.checkDuration("the save", 1500*time.Millisecond, func() { saver.expectSuccess("save", saver.saveFile(otherFile, true)) })
+		restart()
+	})
+}
+
+func TestNewLeaderWaitsForTheLeasesInASummary(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		saver, reader, readFile, _ := sim.startQuietReader()
+		sim.requireSaveAfterExpiry(saver, reader, readFile)
+	})
+}
+
+func TestLeaseAfterASummaryEndsIt(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
+		runScenario(t, func(sim *simulation) {
+			saver, reader, _, otherFile := sim.startQuietReader()
+			if hasFailover {
+				restart := crashNode(saver.site.groups[0].leader.node)
+				reader.runTask(func() { reader.readFragment(otherFile, query{}) })
+				restart()
+			}
+			for range 20 { // The requests keep the reader from getting a new summary.
+				reader.runTask(func() { reader.readFragment(otherFile, query{}) })
+				reader.runTask(func() {
+					reader.callShard(&pb.Message{Fragment: otherFile, Body: &pb.Message_Inspect{Inspect: new(pb.Inspect)}})
+				})
+				sim.runFor(200 * time.Millisecond)
+			}
+			sim.requireSaveAfterExpiry(saver, reader, otherFile)
+		})
+	}
+}
