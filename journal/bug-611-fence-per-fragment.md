@@ -38,7 +38,7 @@ The script's `ls -l` takes 0.0 s instead of 21.4 s (Linux 7.3.0). The end of a T
 
 **Tests.** `TestFilesOfAnExitedMountNeedNoProbes`, `history/dead_mount_is_fenced_per_fragment`. In the random simulation, every second crashed mount reports its exit.
 
-## Open: one timeout for each file of a silent mount
+## Earlier attempts: one timeout for each file of a silent mount
 
 `ls -l` is a series of calls, and asks for the second file only when the first has returned. A mount that is paused looks like a dead one until it resumes. So either each file gets its own 3 s, or some file is fenced less than 3 s after its first request.
 `history/dead_mount_is_fenced_per_fragment` requires the second and `sealing/short_wait_fences_paused_mount` the first, and only proof of the mount's death could satisfy both. Nothing has that proof after a power loss.
@@ -48,7 +48,24 @@ The real `ls -l` took 6.5 s, because it first waited for the directory itself. A
 
 A mount that cannot trace its callers also still waits for each directory of a path: the kernel asks for permissions and for `stat` with one request.
 
-**Test.** `history/dead_mount_is_fenced_per_fragment --watchdog` is an expected failure for its `ls -l`.
+## Fixed: a silent mount is fenced once
+
+A farm loses hundreds of machines at once, so the promise changed: a mount that has been fenced once gets no further 3 s for each file. The question was how little of the old promise that has to cost.
+
+| Option | Result |
+|---|---|
+| Fence at once any mount that a node has not heard for 3 s | Not built. After an outage of the clients' switch, the first mount to reconnect would take the files of all others, although nobody had waited for them. |
+| A wait that begins within 1 s of the previous one continues it | Not built. It keeps more of the old promise, but each `ls -l` that a person types pays 3 s again, and other shards need probes to know that the silence lasted. |
+| Each shard probes a fenced mount until it answers | The first attempt above. 250 mounts and 256 shards would send 256,000 probes a second. |
+| **The fence is announced to the site's nodes, and each remembers it until the mount's next message** | One message per shard and one probe per node, once. |
+
+The two scripts that seemed to contradict each other differ in one thing that a node can see: the kernel of a paused process still acknowledges TCP segments, and a dead or isolated machine does not.
+So a paused mount keeps its other files for 3 s after its first fence, and a mount without a connection, or with retransmissions, keeps none. That only chooses between two safe outcomes.
+Both scripts pass unchanged. A mount at another site is judged by the shard there that relays the probe.
+
+**Cost.** An isolated mount that was fenced once loses each further file that is requested before a node hears from it again. A mount that uses none of that node's shards may send it nothing for 10 s.
+
+**Tests.** `TestSilentMountIsFencedOnce`, `TestPausedMountKeepsTheFilesThatWereRequestedBriefly`, and the stage `vanish` of `bench farm`. The first two replace `TestEachFileOfASilentMountGetsItsOwnTimeout`, which required the old promise.
 
 ## Fixed in part: a failover restarts the wait
 

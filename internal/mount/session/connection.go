@@ -30,6 +30,8 @@ const (
 	// A periodic heartbeat waits for the next multiple of heartbeatAlignment on the wall clock. Those of all mounts then reach a node
 	// in bursts, which share its wake-ups and find their code and data in its caches. A wrong clock costs only CPU time.
 	heartbeatAlignment = 50 * time.Millisecond
+	// resetAckDelay lets the answers to all new leaders of a node share a packet.
+	resetAckDelay = 2 * time.Millisecond
 	// laneHeartbeat carries the periodic heartbeats and copies of probes. Behind the replies to a busy
 	// client, they would wait long enough to get it refused and fenced. It is above the lanes of package extent.
 	laneHeartbeat transport.Lane = 255
@@ -152,6 +154,8 @@ func (connection *Connection) sendMessage(node uint32, message *pb.Message) {
 	lane, maxDelay := transport.LaneControl, time.Duration(0)
 	if message.IsPeriodic {
 		lane, maxDelay = laneHeartbeat, heartbeatAlignment-time.Duration(clock.GetWallTime().UnixNano())%heartbeatAlignment
+	} else if ack := message.GetRecallAck(); ack != nil && len(ack.Recalls) == 0 {
+		maxDelay = resetAckDelay
 	}
 	connection.getPeer(node, lane).SendDeferred(transport.ServiceShard, transport.NewPayload(connection.encodeWithFormat(message)), maxDelay)
 }

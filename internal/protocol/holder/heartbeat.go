@@ -61,6 +61,9 @@ func (session *Session) isUnused(now clock.Instant) bool {
 	return true
 }
 
+// isRelay is true for a session that has no connections of its own, and therefore sends no pb.NodeHeartbeat.
+func (session *Session) isRelay() bool { return session.address.Mount > lease.MaxMountID }
+
 func (session *Session) sendNodeHeartbeats(round *heartbeatRound) {
 	for _, heartbeat := range round.nodes {
 		heartbeat.IsBusy = round.isBusy
@@ -101,8 +104,8 @@ func (shard *shard) scheduleHeartbeatLocked(current tick, round *heartbeatRound)
 	}
 	usage := shard.usage
 	shard.usage, shard.lastHeartbeat = nil, current.now
-	// Only the leader's own answer shows that it is working on the requests. A relay has no connection to a node.
-	if len(shard.requests) > 0 || shard.session.address.Mount > lease.MaxMountID {
+	// Only the leader's own answer shows that it is working on the requests.
+	if len(shard.requests) > 0 || shard.session.isRelay() {
 		heartbeat := shard.session.newHeartbeat(usage)
 		heartbeat.IsPeriodic = true
 		return heartbeat

@@ -2,10 +2,28 @@ package holder
 
 import (
 	"context"
+	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
+
+// A shard that has been silent for outageSilence, which is longer than a failover, has probably restarted, and all its mounts have lost
+// their leases at once. For reloadPause they renew those on the own site's fragments only as calls need them, which costs each a round trip
+// within the site. A thousand mounts that reloaded their scenes would delay those calls for many seconds.
+const (
+	outageSilence = 1200 * time.Millisecond
+	reloadPause   = 10 * time.Second
+)
+
+func (shard *shard) isReloadPausedLocked(id uint64, now clock.Instant) bool {
+	if now >= shard.reloadPauseEnd && (shard.silentSince == 0 || now.Sub(shard.silentSince) < outageSilence) {
+		return false
+	}
+	_, ownerSite := shard.cache.GetRetained(id)
+	return ownerSite == shard.address.Site
+}
 
 // Load brings the available fragments of load into the cache, and returns the bytes that crossed the WAN for that.
 // They must be in one shard.
@@ -19,7 +37,7 @@ func (session *Session) Load(ctx context.Context, load *pb.Load, class pb.Class)
 	shard.cache.IgnoreUse(func() {
 		for _, id := range load.Fragments {
 			// A grant would replace the lease that a mutation keeps, or that a buffering writer relies on.
-			if inode, _, _ := shard.cache.GetKeptInode(id, now); inode.GetWriter() == nil && !shard.isKeptLocked(id, now) {
+			if inode, _, _ := shard.cache.GetKeptInode(id, now); inode.GetWriter() == nil && !shard.isKeptLocked(id, now) && !shard.isReloadPausedLocked(id, now) {
 				request.Fragments, request.KnownDataVersions = append(request.Fragments, id), append(request.KnownDataVersions, shard.cache.GetKnownDataVersion(id))
 			}
 		}

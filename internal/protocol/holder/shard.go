@@ -49,6 +49,7 @@ type shard struct {
 	isUnreachable bool
 	// lastRequest is the latest use that needed a request.
 	lastUse, lastRequest clock.Instant
+	reloadPauseEnd       clock.Instant
 	// lastHeartbeat is when the timers last sent one.
 	lastHeartbeat clock.Instant
 	// queryCount counts the calls of Read, and missCount those that waited for a request.
@@ -254,7 +255,11 @@ func (shard *shard) recordAnswerLocked(node uint32, sessionNumber uint64) (isNew
 		return false
 	}
 	shard.sessionNumber = max(shard.sessionNumber, sessionNumber)
-	shard.silentSince, shard.lastAnswer, shard.isUnreachable = 0, shard.env.Now(), false
+	now := shard.env.Now()
+	if shard.silentSince != 0 && now.Sub(shard.silentSince) >= outageSilence {
+		shard.reloadPauseEnd = now.Add(reloadPause)
+	}
+	shard.silentSince, shard.lastAnswer, shard.isUnreachable = 0, now, false
 	return node != shard.leader
 }
 
@@ -276,7 +281,7 @@ func (shard *shard) followRedirect(node, leader uint32) {
 	}
 }
 
-// switchLeader sends all pending requests and a heartbeat to node.
+// switchLeader sends all pending requests to node, and a heartbeat if calls depend on its answer.
 func (shard *shard) switchLeader(node uint32) {
 	now := shard.env.Now()
 	shard.mutex.Lock()
@@ -287,7 +292,7 @@ func (shard *shard) switchLeader(node uint32) {
 		shard.recordSendLocked(pending, now)
 		messages = append(messages, pending.message)
 	}
-	if shard.isActiveLocked(now) {
+	if len(messages) > 0 || shard.isUnreachable {
 		messages = append(messages, shard.session.newHeartbeat(nil))
 	}
 	shard.mutex.Unlock()

@@ -30,6 +30,17 @@ type tick struct {
 	isRenewalDue bool
 	// isRoundSkipped omits the periodic heartbeats to the leaders although isRenewalDue is set.
 	isRoundSkipped bool
+	// lastReceipts caches Network.GetLastReceipt, which costs system calls, by node.
+	lastReceipts map[uint32]clock.Instant
+}
+
+func (current tick) getLastReceipt(network Network, node uint32) clock.Instant {
+	lastReceipt, isCached := current.lastReceipts[node]
+	if !isCached {
+		lastReceipt = network.GetLastReceipt(node)
+		current.lastReceipts[node] = lastReceipt
+	}
+	return lastReceipt
 }
 
 func (session *Session) startPolling() {
@@ -68,6 +79,7 @@ func (session *Session) runTick(current tick) {
 	}
 	// A request that is admitted after this store sets the flag again.
 	session.isPolling.Store(false)
+	current.lastReceipts = map[uint32]clock.Instant{}
 	usedBytes, round := 0, new(heartbeatRound)
 	for shard := range session.iterateShards {
 		usedBytes += shard.runTick(current, round)
@@ -93,6 +105,7 @@ func (shard *shard) runTick(current tick, round *heartbeatRound) (usedBytes int)
 		shard.session.isPolling.Store(true)
 	}
 	leader, relayNode, usedBytes := shard.leader, shard.runRelayTickLocked(current), shard.cache.GetUsedBytes()
+	hasRequests := len(shard.requests) > 0
 	shard.mutex.Unlock()
 
 	if relayNode != 0 {
@@ -105,8 +118,12 @@ func (shard *shard) runTick(current tick, round *heartbeatRound) (usedBytes int)
 	}
 	if current.isRenewalDue && silence >= searchDelay && !shard.isLeaderConnected(leader) {
 		for _, node := range shard.env.ListVoters(shard.number) {
-			if node != leader {
+			switch {
+			case node == leader:
+			case hasRequests || shard.session.isRelay():
 				shard.sendMessage(node, shard.session.newHeartbeat(nil))
+			default:
+				round.addShard(node, shard.number, nil)
 			}
 		}
 	}
@@ -129,7 +146,7 @@ func (shard *shard) checkSilenceLocked(current tick) time.Duration {
 	shard.silentSince = min(shard.silentSince.Add(current.pause), current.now)
 	silence := current.now.Sub(shard.silentSince)
 	if announced := shard.env.GetLeader(shard.number); announced != 0 && silence >= searchDelay {
-		shard.leadership.RecordMessage(shard.silentSince, shard.env.GetLastReceipt(announced))
+		shard.leadership.RecordMessage(shard.silentSince, current.getLastReceipt(shard.env, announced))
 	}
 	if shard.leadership.IsOverloaded(current.now, shard.silentSince) {
 		return silence

@@ -69,6 +69,8 @@ func (heartbeats *heartbeatManager) serveHeartbeat(request *pb.Message, heartbea
 	if heartbeat.GetClose() && holder.Mount != 0 {
 		heartbeats.registry.startRemoval(holder)
 		heartbeats.scheduler.Go(func() { heartbeats.registry.unregisterMount(holder) })
+	} else if holder.Mount != 0 && heartbeats.registry.unrecoveredHolders[holder] != 0 {
+		heartbeats.registry.sendReset(holder)
 	} else if holder.Mount != 0 {
 		heartbeats.registry.addIdleMount(holder)
 	}

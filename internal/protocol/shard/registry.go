@@ -14,8 +14,9 @@ import (
 
 const (
 	resetInterval = 100 * time.Millisecond
-	// resetSpacing stretches that interval for many holders, whose acknowledgements the repetitions would delay.
-	resetSpacing = time.Millisecond
+	// resetSpacing stretches that interval for many holders, whose acknowledgements the repetitions would delay. A mount
+	// that has missed its reset also gets one for its next heartbeat.
+	resetSpacing = 10 * time.Millisecond
 )
 
 // holderRegistry keeps the replicated list of lease holders and mounts, and ends the leases of earlier terms.
@@ -54,18 +55,21 @@ func newHolderRegistry(term *termContext, table *lease.Table, peers *peerSet, rp
 
 // recoverLeases ends the leases of earlier terms, by a reset or by their expiry.
 func (registry *holderRegistry) recoverLeases() {
-	for len(registry.unrecoveredHolders) > 0 {
+	for lastSend := registry.env.Now().Add(-time.Hour); len(registry.unrecoveredHolders) > 0; {
 		now := registry.env.Now()
-		deadline := now.Add(max(resetInterval, time.Duration(len(registry.unrecoveredHolders))*resetSpacing))
+		// The interval shrinks with the number of holders, so the last few are asked often.
+		isDue := now.Sub(lastSend) >= max(resetInterval, time.Duration(len(registry.unrecoveredHolders))*resetSpacing)
+		if isDue {
+			lastSend = now
+		}
+		deadline := now.Add(resetInterval)
 		for _, holder := range slices.SortedFunc(maps.Keys(registry.unrecoveredHolders), lease.Holder.Compare) {
 			if end := registry.unrecoveredHolders[holder]; end <= now {
 				if registry.markReset(holder); holder.Mount != 0 {
 					registry.startRemoval(holder) // The next leader would wait for a dead mount again.
 				}
-			} else {
-				deadline = min(deadline, end)
-				reset := &pb.Recalls{Session: lease.GetFirstSession(registry.config.Term)}
-				registry.sendOneWay(registry.getHolderAddress(holder), &pb.Message{Body: &pb.Message_Recalls{Recalls: reset}})
+			} else if deadline = min(deadline, end); isDue {
+				registry.sendReset(holder)
 			}
 		}
 		if len(registry.unrecoveredHolders) > 0 {
@@ -77,6 +81,12 @@ func (registry *holderRegistry) recoverLeases() {
 	for _, holder := range slices.SortedFunc(maps.Keys(registry.registered), lease.Holder.Compare) {
 		registry.startRemoval(holder)
 	}
+}
+
+// sendReset lets the resets of a node's new leaders to one mount share a packet.
+func (registry *holderRegistry) sendReset(holder lease.Holder) {
+	reset := &pb.Recalls{Session: lease.GetFirstSession(registry.config.Term)}
+	registry.sendOneWay(registry.getHolderAddress(holder), &pb.Message{IsPeriodic: holder.Mount != 0, Body: &pb.Message_Recalls{Recalls: reset}})
 }
 
 // waitForMountRecovery returns when the mounts' leases of earlier terms have ended.

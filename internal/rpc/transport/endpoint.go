@@ -66,6 +66,7 @@ type Endpoint struct {
 	messageHandlers [256]atomic.Pointer[handlerEntry[MessageHandler]]
 	callHandlers    [256]atomic.Pointer[handlerEntry[CallHandler]]
 	requestBudget   *semaphore.Weighted
+	handshakes      handshakeQueue
 	refusalLog      rate.Sometimes
 	deferrals       deferralTimer
 	// starvationAllowance is the time.Duration that GetStarvationAllowance returns.
@@ -90,6 +91,7 @@ func NewEndpoint(credentials *pki.Credentials, logger *slog.Logger) *Endpoint {
 		logger:        logger,
 		latestFormat:  format.Latest,
 		requestBudget: semaphore.NewWeighted(clientRequestBudget),
+		handshakes:    newHandshakeQueue(),
 		refusalLog:    rate.Sometimes{Interval: time.Second},
 		conns:         map[*Conn]struct{}{},
 	}
@@ -168,11 +170,17 @@ func (endpoint *Endpoint) acceptConnections(listener net.Listener) {
 
 // Dial connects once to the node with the given number, or to pki.AnyNode, at address.
 func (endpoint *Endpoint) Dial(ctx context.Context, address string, node uint32) (*Conn, error) {
+	return endpoint.dialNode(ctx, address, node, func() {})
+}
+
+// dialNode calls onAccept between TCP's handshake and that of TLS.
+func (endpoint *Endpoint) dialNode(ctx context.Context, address string, node uint32, onAccept func()) (*Conn, error) {
 	dialer := net.Dialer{Timeout: endpoint.getHandshakeTimeout(), KeepAlive: -1}
 	dialled, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
+	onAccept()
 	return endpoint.startConn(ctx, dialled, tls.Client, endpoint.credentials.NewClientConfig(node))
 }
 

@@ -41,6 +41,8 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	}
 	config.NextProtos, config.DynamicRecordSizingDisabled = endpoint.listProtocols(), true
 	endpoint.addGenerationCheck(config)
+	releaseSlot := endpoint.addHandshakeQueue(config, buffered)
+	defer releaseSlot()
 	stream, startTime := newStream(buffered, config), time.Now()
 	ctx, cancel := context.WithTimeout(ctx, endpoint.getHandshakeTimeout())
 	defer cancel()

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 )
 
 const (
@@ -212,8 +214,10 @@ func (peer *Peer) increaseDelay(delay time.Duration) time.Duration {
 // dialAttempt has conn or err once it has ended.
 type dialAttempt struct {
 	cancel context.CancelFunc
-	conn   *Conn
-	err    error
+	// isAccepted is set once its TCP connection is open.
+	isAccepted atomic.Bool
+	conn       *Conn
+	err        error
 }
 
 // dialUntilConnected makes its first attempt after delay. It returns nil when ctx ends.
@@ -234,6 +238,10 @@ func (peer *Peer) dialUntilConnected(ctx context.Context, delay time.Duration) *
 				peer.setState(nil, ErrPeerSilent)
 			}
 		case <-attemptTimer.C:
+			if peer.mayBeQueued(running) {
+				attemptTimer.Reset(peer.config.RedialInterval)
+				continue
+			}
 			if len(running) == maxAttemptCount {
 				running[1].cancel() // The oldest keeps the whole handshake timeout, for a long round trip.
 				running = slices.Delete(running, 1, 2)
@@ -257,12 +265,19 @@ func (peer *Peer) dialUntilConnected(ctx context.Context, delay time.Duration) *
 	}
 }
 
+// mayBeQueued reports whether a mount's attempt is probably in the node's handshakeQueue, where another one would only
+// add to the backlog. The handshake's timeout ends that wait.
+func (peer *Peer) mayBeQueued(running []*dialAttempt) bool {
+	return peer.endpoint.GetIdentity().Role == pki.RoleMount &&
+		slices.ContainsFunc(running, func(attempt *dialAttempt) bool { return attempt.isAccepted.Load() })
+}
+
 func (peer *Peer) startAttempt(ctx context.Context, results chan<- *dialAttempt) *dialAttempt {
 	attemptContext, cancel := context.WithCancel(ctx)
 	attempt := &dialAttempt{cancel: cancel}
 	go func() {
 		defer cancel()
-		attempt.conn, attempt.err = peer.endpoint.Dial(attemptContext, peer.config.Address, peer.config.Node)
+		attempt.conn, attempt.err = peer.endpoint.dialNode(attemptContext, peer.config.Address, peer.config.Node, func() { attempt.isAccepted.Store(true) })
 		select {
 		case results <- attempt:
 		case <-ctx.Done():

@@ -31,6 +31,8 @@ type socket struct {
 	isReadingBulk bool
 	input, unread []byte // unread is a suffix of the filled part of input.
 
+	// beforeHandshakeWrite belongs to the goroutine of the handshake.
+	beforeHandshakeWrite func()
 	// isBuffering is false during the handshake and constant afterwards.
 	isBuffering bool
 	// outputMutex is needed because TLS also writes from Read, to send alerts.
@@ -44,7 +46,7 @@ func newSocket(conn net.Conn) (*socket, error) {
 		return nil, fmt.Errorf("connection has type %T, expected *net.TCPConn", conn)
 	}
 	raw, err := tcp.SyscallConn()
-	return &socket{Conn: conn, raw: raw}, err
+	return &socket{Conn: conn, raw: raw, beforeHandshakeWrite: func() {}}, err
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -80,6 +82,7 @@ func (s *socket) readDirectly(buffer []byte) (int, error) {
 // Write never blocks after the handshake.
 func (s *socket) Write(data []byte) (int, error) {
 	if !s.isBuffering {
+		s.beforeHandshakeWrite()
 		return s.Conn.Write(data)
 	}
 	s.outputMutex.Lock()

@@ -27,7 +27,10 @@ func (router *router) serveNodeHeartbeat(conn *transport.Conn, request *pb.Messa
 		conn.Send(transport.ServiceShard, state.Encode(answer))
 	}
 	for _, heartbeat := range declined {
-		router.deliverFromMount(heartbeat, heartbeat.SizeVT())
+		// No call waits for these shards. During their elections, an answer to each would only take the CPU time of those.
+		if shard := heartbeat.To.Shard; router.getLeadingReplica(shard) != nil || router.node.watcher.GetLeader(shard) != 0 {
+			router.deliverFromMount(heartbeat, heartbeat.SizeVT())
+		}
 	}
 	return nil
 }
