@@ -19,7 +19,7 @@ read it and save frames by rename, with Zipf popularity. The stages are:
   idle         the nodes' CPU time while no client makes a call
   load         no fault
   node-kill    a node is killed
-  hung-reader  a node is killed, and a client that has only read the shot is paused
+  hung-reader  a node is killed, and a client that has read another tree is paused
   restart      all nodes are killed and started
   overload     each client saves with four threads, as fast as it can
   vanish       a quarter of the clients, with unsaved files, are killed or paused

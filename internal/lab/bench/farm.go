@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/guhl-pictures/roamfs/client"
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/lab/sim"
 )
@@ -182,12 +183,21 @@ func (r *farmRun) createFiles(ctx context.Context) error {
 		err = creator.MkdirAll(ctx, getFrameDirectory(index), 0o755)
 	}
 	for index := 0; index < r.options.DirectoryCount && err == nil; index++ {
-		file := getShotPath(index)
-		if err = creator.MkdirAll(ctx, path.Dir(file), 0o755); err == nil {
-			err = creator.WriteFile(ctx, file, buildFarmContent(file), 0o644)
-		}
+		err = createFarmFile(ctx, creator, getShotPath(index))
+	}
+	// Another client keeps the library out of the shot's working sets.
+	creator = r.newClient(sourceSite)
+	for index := 0; index < r.options.DirectoryCount && err == nil; index++ {
+		err = createFarmFile(ctx, creator, getLibraryPath(index))
 	}
 	return errors.Join(err, r.closeClients(ctx))
+}
+
+func createFarmFile(ctx context.Context, creator *client.Client, file string) error {
+	if err := creator.MkdirAll(ctx, path.Dir(file), 0o755); err != nil {
+		return err
+	}
+	return creator.WriteFile(ctx, file, buildFarmContent(file), 0o644)
 }
 
 func (r *farmRun) startWorkers(ctx context.Context) error {
@@ -271,14 +281,15 @@ func (r *farmRun) measureNodeKill(ctx context.Context, name string) error {
 	return r.measureFailover(ctx, name, r.nodes[0], ctx.Err)
 }
 
-// measureHungReader stops a client that has only read the shot at the moment of a failover.
+// measureHungReader stops a client at the moment of a failover. It has read only the library: the shot's working sets
+// name the directories of the frames too.
 func (r *farmRun) measureHungReader(ctx context.Context, name string) error {
 	reader, err := r.startProcess(ctx, farmWorkerConfig{ClientCount: 1})
 	if err != nil {
 		return err
 	}
 	defer reader.killProcess()
-	if _, _, err := runFarmAction(actionLoadShot, reader); err != nil {
+	if _, _, err := runFarmAction(actionLoadLibrary, reader); err != nil {
 		return err
 	}
 	sleepUntil(ctx, time.Now().Add(settlingDelay))

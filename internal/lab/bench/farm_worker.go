@@ -36,6 +36,7 @@ type farmAction string
 
 const (
 	actionLoadShot     farmAction = "load-shot"
+	actionLoadLibrary  farmAction = "load-library"
 	actionStartLoad    farmAction = "start-load"
 	actionStopLoad     farmAction = "stop-load"
 	actionSaturate     farmAction = "saturate"
@@ -72,6 +73,8 @@ type farmWorker struct {
 }
 
 func getShotPath(directory int) string { return fmt.Sprintf("shot/%d/layer", directory) }
+
+func getLibraryPath(directory int) string { return fmt.Sprintf("library/%d/asset", directory) }
 
 func getFrameDirectory(index int) string { return fmt.Sprintf("frames/%d", index) }
 
@@ -129,12 +132,9 @@ func RunFarmWorker(ctx context.Context, input io.Reader, output io.Writer) error
 func (w *farmWorker) runAction(ctx context.Context, action farmAction) error {
 	switch action {
 	case actionLoadShot:
-		return w.runClients(func(_ int, store fileStore) (err error) {
-			for directory := 0; directory < w.Options.DirectoryCount && err == nil; directory++ {
-				err = verifyFarmFile(ctx, store, getShotPath(directory))
-			}
-			return err
-		})
+		return w.loadTree(ctx, getShotPath)
+	case actionLoadLibrary:
+		return w.loadTree(ctx, getLibraryPath)
 	case actionStartLoad:
 		w.startLoad(ctx)
 	case actionStopLoad:
@@ -159,6 +159,15 @@ func (w *farmWorker) runClients(run func(index int, store fileStore) error) erro
 		group.Go(func() error { return run(index, store) })
 	}
 	return group.Wait()
+}
+
+func (w *farmWorker) loadTree(ctx context.Context, getPath func(directory int) string) error {
+	return w.runClients(func(_ int, store fileStore) (err error) {
+		for directory := 0; directory < w.Options.DirectoryCount && err == nil; directory++ {
+			err = verifyFarmFile(ctx, store, getPath(directory))
+		}
+		return err
+	})
 }
 
 // saveFrame saves a new file by rename, and reports it before it returns.

@@ -66,12 +66,14 @@ func (heartbeats *heartbeatManager) serveHeartbeat(request *pb.Message, heartbea
 			heartbeats.grantor.closeSession(session)
 		}
 	}
-	if heartbeat.GetClose() && holder.Mount != 0 {
+	switch {
+	case holder.Mount == 0:
+	case heartbeat.GetClose():
 		heartbeats.registry.startRemoval(holder)
 		heartbeats.scheduler.Go(func() { heartbeats.registry.unregisterMount(holder) })
-	} else if holder.Mount != 0 && heartbeats.registry.unrecoveredHolders[holder] != 0 {
+	case heartbeats.registry.unrecoveredHolders[holder] != 0:
 		heartbeats.registry.sendReset(holder)
-	} else if holder.Mount != 0 {
+	default:
 		heartbeats.registry.addIdleMount(holder)
 	}
 	heartbeats.answerHeartbeat(request)
