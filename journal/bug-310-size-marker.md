@@ -103,8 +103,20 @@ Two further runs of 1,280 turns with locks of open file descriptions, and withou
 | At most eight holds | Another mount's idle appender used them up on a mapped file. The limit is 64. |
 | Take the write lease at the capability probe of `fallocate` | 5 of 16 wrong instead of 8. The other appender's demand ended that lease before the request. Not kept. |
 
-**Still wrong:** the kernel ignores each lower size during `fallocate` (`FUSE_I_SIZE_UNSTABLE`), and its reply has none (`append_position_is_marker_after_fallocate.py`, which also maps the file: a single file without a mapping had 0 of 30 wrong). Deferring the lease's release from the probe to the request is untried.
+**Still wrong then** (see the last section): the kernel ignores each lower size during `fallocate` (`FUSE_I_SIZE_UNSTABLE`), and its reply has none (`append_position_is_marker_after_fallocate.py`, which also maps the file: a single file without a mapping had 0 of 30 wrong). Deferring the lease's release from the probe to the request is untried.
 By reading, the same holds where a reply must repeat the marker (a change of attributes, `link`, the truncation of a file with pages), and where a write may be asynchronous or have a further part.
 
 **Cost**, three alternating runs on two cores, in ms: `mount/writes` appends 232, 203, 234 before and 193, 211, 208 now; `mount/locks` exclusive 152, 137, 137 and 136, 132, 126. Appends in turns at one site take 51 ms as before.
 A writer that ignores the lock of an idle appender made 6,359 appends in 15 s instead of 9,145. Beside such a writer and a mapping, the holder made 115 instead of 173.
+
+## `fallocate`, `link` and changes of attributes under a lock
+
+[The model](coherence-model.md) had a wrong position in 64 of 200 runs of these calls beside another mount's reads. Each step below is added to the previous ones.
+
+| Change | Runs with a wrong position |
+|---|---|
+| LINK and SETATTR replace the marker before they choose their size. The probe of `fallocate` takes the write lease and replaces it in advance. From then on a recall waits up to 125 ms for the inode's lock, and a recent recall is no reason to reply with the marker. | 36 of 300 |
+| The revocations after a late size take a hold, as a recall does | 8 of 300, with two errors of the model corrected too |
+| The reader pauses for 20 ms, so that there are at most 64 recalls between two appends | 0 of 2,000 |
+
+The earlier attempt had taken the write lease at the probe too. It lacked the wait: the recall that ended this lease took the `fallocate` for a call that might need it, and set the marker at once.

@@ -47,3 +47,15 @@ Opening the file with `O_RDWR` during the stall lost nothing in 2 runs.
 
 The independent tester of this fix (a model) found that it also failed each `fstat` of an unmapped file after another mount's `chmod` or `link` (`fstat_fails_after_lazy_unmount.py`). That part was undone.
 The same tester showed that a stalled `fstat` loses the append too (`--fstat`). The kernel now ignores that reply, unless it has new permissions or more links. With `--fstat --chmod`, the append is therefore still lost.
+
+## Replies without the inode's lock
+
+[The model](coherence-model.md) lost a store in 2 of 600 runs, on a healthy mount: a `stat` of a closed file stored a new size and was preempted, and another thread opened and mapped the file before the truncation of the pages.
+I had thought that nothing reports the end of that step. The thread's state does.
+
+**Fix** (`kernelcache/repliedsize.go`). Each GETATTR, LOOKUP and READDIRPLUS whose reply may change the kernel's size is recorded with its thread. No page beyond that size is filled until the thread has sent another such request or an `open`,
+sleeps outside `truncate_pagecache`, has exited, or has run for 1 ms. The model now loses nothing in that workload, and both scripts above pass.
+
+**Cost.** Nothing for an unchanged size. Otherwise one record, and a read of `/proc` if another thread opens the file or more than four records collect. A page fault beside such a stall can get `SIGBUS` (336): 3 of those 600 runs did.
+
+**What remains.** An untraceable thread shows no state, and the model still loses a store with one. Run time is no proof on a hypervisor that hides its pauses. A CREATE is not recorded, and an own extension keeps the padded page that the late truncation zeroes.

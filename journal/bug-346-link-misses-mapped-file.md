@@ -26,3 +26,15 @@ The kernel subtracts under the inode's lock. So replies with the lower count are
 
 Letting the reply itself wait for the lock was rejected. A permission check can be sent under that lock. And the subtraction makes the kernel ignore each outstanding reply, so a reply with another mount's new mode would be lost for certain.
 That case therefore remains. So does an untraceable caller's removal of a symbolic link or special file, because the lookup with which the mount reaches an inode claims a regular file.
+
+## Beside new permissions
+
+The choice seemed to be between the new mode and the link count. But only a `stat` shows the count, and only a permission check needs the mode stored.
+
+| Reply during the `unlink` | Now |
+|---|---|
+| LOOKUP, READDIRPLUS, `SEEK_END`, or a permission check | It has the former count and no timeout, and is stored. |
+| `stat` | The kernel ignores it. |
+| New permissions for a call that `/proc` does not tell | It is stored as before, so `link` can still fail. |
+
+[The model](coherence-model.md) had `ENOENT` in 5 of 600 runs before, and in 0 of 1,200 after. The cost is one read of the thread's stack, only for new permissions.

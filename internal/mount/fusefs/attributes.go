@@ -88,6 +88,7 @@ func (fs *fileSystem) getAttributes(request request) error {
 	if !fs.mayCacheAttributes(&attributes) {
 		attributes.Expiry = 0
 	}
+	grant.SetReceiver(request.Pid)
 	output := request.replyAttributes(&grant, &attributes)
 	if fs.hasDeferredLookup(request.id) { // Expiry does not limit the timeout of a sealed directory.
 		output.SetTimeout(0)
@@ -110,8 +111,8 @@ func (fs *fileSystem) admitWalk(request request, attributes *volume.Attributes) 
 
 func (request request) replyAttributes(grant *kernelcache.Grant, attributes *volume.Attributes) *fuse.AttrOut {
 	output := fusedev.NewOutput[fuse.AttrOut](request.Request)
-	output.Attr = convertAttributes(attributes)
 	output.SetTimeout(grant.AddAttributes(request.NodeId, attributes))
+	output.Attr = convertAttributes(attributes)
 	request.finishGrant(grant)
 	return output
 }
@@ -135,12 +136,9 @@ func (fs *fileSystem) setAttributes(request request) error {
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
 	}
-	finishResize := func(error) {}
-	if change.Size != nil {
-		finishResize = fs.cache.PrepareResize(request.id, *change.Size)
-	}
+	finishChange := fs.cache.PrepareChange(uninterruptible, request.id, size, change.Size != nil)
 	attributes, err := fs.applyChange(request, change)
-	if finishResize(err); err != nil {
+	if finishChange(err); err != nil {
 		return err
 	}
 	// Older kernels apply this reply even if it raced with an invalidation.

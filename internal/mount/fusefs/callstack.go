@@ -20,7 +20,23 @@ import (
 const sleepTimeout = 5 * time.Millisecond
 
 func (request request) getRequester() kernelcache.Requester {
-	return kernelcache.Requester{Thread: request.Pid, UID: request.Uid, GID: request.Gid, IsStat: request.isStat}
+	return kernelcache.Requester{Thread: request.Pid, UID: request.Uid, GID: request.Gid, ReadCallKind: request.readCallKind}
+}
+
+// readCallKind must be called before the reply.
+func (request request) readCallKind() kernelcache.CallKind {
+	if request.isStat() {
+		return kernelcache.CallStat
+	} else if !procfs.CanReadStacks() || fragment.IsDirectory(request.id) {
+		return kernelcache.CallUnknown
+	}
+	switch stack, _ := procfs.Thread(request.Pid).ReadWhenAsleep("stack", sleepTimeout); { // An empty stack has no frame.
+	case isPermissionStack(stack):
+		return kernelcache.CallPermissionCheck
+	case strings.Contains(stack, "_sys_newfstat+"): // isStat cannot tell its number from that of open on i386.
+		return kernelcache.CallStat
+	}
+	return kernelcache.CallUnknown
 }
 
 // isStat reports whether a GETATTR is known to be no permission check. It must be called before the reply.

@@ -96,6 +96,7 @@ func (fs *fileSystem) readDirectory(request request) error {
 		directory.listing, directory.hasListing, directory.grant = listing, true, grant
 	}
 	grant, listing := directory.grant, &directory.listing
+	grant.SetReceiver(request.Pid)
 	fillsInodes := !fs.removals.isRemoving(request.Pid, time.Now()) && fs.mayCacheNames(request)
 	output := fuse.NewDirEntryList(request.NewOutputBuffer(int(input.Size)), input.Offset)
 	for hasRoom := true; hasRoom && output.Offset < uint64(len(listing.Entries))+dotEntryCount; {

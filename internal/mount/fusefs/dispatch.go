@@ -218,8 +218,10 @@ func isGuardedName(name string) bool {
 
 // finishGrant makes the timeouts of the reply safe against a delay in writing it.
 func (request request) finishGrant(grant *kernelcache.Grant) {
-	if grant.NeedsFinish() {
+	if grant.HasSizeReader() {
 		request.AllowCancellation() // The watchdog could otherwise not raise the size during a pause.
+	}
+	if grant.NeedsFinish() {
 		request.SetDeadline(time.Time{}, grant.Finish)
 	} else if deadline, hasTimeouts := grant.GetDeadline(); hasTimeouts {
 		request.SetDeadline(deadline, grant.Revoke)

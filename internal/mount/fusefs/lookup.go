@@ -66,6 +66,7 @@ func (fs *fileSystem) lookUpName(request request) error {
 	} else {
 		// An error would detach the dentry. The attributes then have no timeout, so the walk sends a GETATTR next.
 		_ = fs.cache.AdmitWalk(&entry.Attributes, fs.backend.ListDirectory, func() bool { return true })
+		grant.SetReceiver(request.Pid)
 		grant.KeepSize(&entry.Attributes, request.Pid)
 		fs.fillInode(kernelName, output, &grant, &entry.Attributes)
 		if !entry.Attributes.IsSealed { // Only a recall of the inode expires its name before a chown.

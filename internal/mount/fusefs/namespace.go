@@ -119,8 +119,9 @@ func (fs *fileSystem) makeLink(request request) error {
 		return handler(request)
 	}
 	return fs.createName(request, name, func() (volume.Entry, error) {
+		finishGuard := fs.cache.GuardSize(uninterruptible, input.Oldnodeid)
 		entry, err := fs.backend.Link(uninterruptible, request.getCaller(), input.Oldnodeid, name.Directory, name.Name)
-		if err == nil {
+		if finishGuard(err == nil); err == nil {
 			fs.cache.PrepareImposedSize(&entry.Attributes, fs.beginLockedCall(request, input.Oldnodeid))
 		}
 		return entry, err

@@ -34,6 +34,9 @@ func (fs *fileSystem) recordCapabilityProbe(request request) {
 	isOtherCall := isKnown && slices.Contains(otherProbingCalls, call.Number)
 	isTraceable := isOtherCall || isKnown && slices.Contains(truncatingCalls, call.Number)
 	fs.cache.RecordCapabilityProbe(uninterruptible, request.id, !isOtherCall, isTraceable)
+	if isKnown && call.Number == unix.SYS_FALLOCATE {
+		fs.cache.PrepareAllocation(uninterruptible, request.id)
+	}
 }
 
 // checkTruncation keeps the kernel's own truncation, whose result the kernel ignores, from changing the size. If the request

@@ -42,6 +42,7 @@ func (cache *Cache) FetchAttributes(ctx context.Context, fetch func() (volume.At
 	for wait, acquisitionCount := cache.beginLeaseWait(0), 0; ; {
 		grant := cache.BeginGrant()
 		grant.mayAcquire, grant.isSizeLookup = acquisitionCount < maxAcquisitionCount, use == SizeToKernel
+		grant.showsLinkCount, grant.readCallKind = use == SizeFromReply, requester.ReadCallKind
 		attributes, err := fetch()
 		if err != nil || attributes.IsSealed || attributes.ID == 0 {
 			return grant, err
@@ -139,7 +140,7 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 	mustWithhold := delay > 0 || hasUsers && !isCovered
 	switch {
 	case mustWithhold && !mayIgnore && delay > 0:
-		time.Sleep(delay)
+		sleepFor(delay)
 		return errChangeDelayed
 	case mustWithhold && !mayIgnore:
 		return errNotCovered
@@ -219,14 +220,22 @@ type sizeReader struct {
 func (pages *pageState) finishPendingReply() { pages.size.pendingReplyCount-- }
 
 // NeedsFinish reports whether Finish must follow the reply. It then replaces Revoke.
-func (grant *Grant) NeedsFinish() bool { return grant.sizeReader != nil }
+func (grant *Grant) NeedsFinish() bool { return grant.sizeReader != nil || grant.sizeStore != nil }
+
+// HasSizeReader reports whether the caller reads the kernel's size after the reply.
+func (grant *Grant) HasSizeReader() bool { return grant.sizeReader != nil }
 
 // Finish records that the reply is written.
 func (grant *Grant) Finish() {
-	grant.cache.updateNode(grant.sizeReader.file, func(node *node) {
-		node.pages.finishPendingReply()
-		node.pages.size.addReader(grant.sizeReader.thread)
-	})
+	if grant.sizeStore != nil {
+		grant.sizeStore.RecordReply()
+	}
+	if reader := grant.sizeReader; reader != nil {
+		grant.cache.updateNode(reader.file, func(node *node) {
+			node.pages.finishPendingReply()
+			node.pages.size.addReader(reader.thread)
+		})
+	}
 	if deadline, hasTimeouts := grant.GetDeadline(); hasTimeouts && time.Until(deadline) < 0 {
 		grant.Revoke()
 	}

@@ -104,7 +104,7 @@ func (cache *Cache) holdAppends(file uint64, admitHold func(*pageState) bool, ti
 		case <-hold.ended:
 			return false
 		default:
-			return !hold.isTaken && !pages.hasLockedRequest()
+			return !hold.isTaken && !pages.mayWaitForRecall()
 		}
 	})
 	if isNew {
@@ -135,7 +135,7 @@ func (cache *Cache) finishHold(file uint64, hold *appendHold) {
 // demandSize is restoreSize with a lease that the owner would withhold. Without one, the next change would send no recall.
 func (cache *Cache) demandSize(file uint64) {
 	cache.waitForRecalls(file)
-	time.Sleep(minRestorationDelay) // The recall is acknowledged first.
+	sleepFor(minRestorationDelay) // The recall is acknowledged first.
 	// This fails instead of fencing a silent writer.
 	if cache.backend.PrefetchReadLease(context.Background(), file, cache.getHoldUrgency(file)) != nil {
 		return
@@ -149,6 +149,7 @@ func (cache *Cache) demandSize(file uint64) {
 func (cache *Cache) ServeLockRequest(file uint64) {
 	var hold *appendHold
 	cache.updateNode(file, func(node *node) {
+		node.pages.size.isResizePending = false // A hold keeps the lock from the wait that would otherwise tell.
 		if current := node.pages.restoration.holds.current; current != nil && !current.isTaken {
 			hold, current.isTaken = current, true
 		}
@@ -158,6 +159,6 @@ func (cache *Cache) ServeLockRequest(file uint64) {
 	}
 	select {
 	case <-hold.released:
-	case <-time.After(holdTimeout):
+	case <-newTimeout(holdTimeout):
 	}
 }

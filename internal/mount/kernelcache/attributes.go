@@ -110,7 +110,7 @@ func (sent *sentAttributes) mayBeUnlinking() bool {
 func (cache *Cache) BeginUnlink(id uint64, thread uint32) (call *LockedCall) {
 	cache.updateNode(id, func(node *node) {
 		node.sent.unlinkedUntil = getNow().addDuration(contentionDuration)
-		if node.sent.repliedLinkCount > 1 && !fragment.IsDirectory(id) && !node.sent.hasUnsettledPermissions() {
+		if node.sent.repliedLinkCount > 1 && !fragment.IsDirectory(id) {
 			call = &LockedCall{thread: procfs.Thread(thread)}
 			node.sent.unlink = &pendingUnlink{call, node.sent.repliedLinkCount, node.sent.permissions.mode&syscall.S_IFMT == syscall.S_IFREG}
 		}
@@ -126,30 +126,81 @@ type pendingUnlink struct {
 	isRegular bool
 }
 
-// orderAfterUnlink precedes a reply whose count lacks the name of unlink. Until the kernel is known to have subtracted that, it is made
-// to ignore the reply. The subtraction has the same effect on all replies that are still outstanding then. It happens under
-// the inode's lock, so taking that proves it. The reply must not wait for the lock, which its own caller can hold.
-func (cache *Cache) orderAfterUnlink(file uint64, unlink *pendingUnlink) {
-	call := unlink.call
-	if unlink.isRegular && !call.checkEnd() {
-		cache.checkNotification(cache.kernel.InvalidateAttributes(file))
-		call.lockWait.Do(func() { go cache.waitForUnlink(file, call) })
-		return
-	} else if !unlink.isRegular && call.isStalled() {
-		cache.checkNotification(cache.kernel.InvalidateAttributes(file))
-		return
+// findOvertakenUnlink returns the unlink whose name the link count of attributes lacks, if the kernel may store that before it subtracts the name.
+func (grant *Grant) findOvertakenUnlink(sent *sentAttributes, attributes *volume.Attributes) *pendingUnlink {
+	if unlink := sent.unlink; unlink != nil && attributes.LinkCount < unlink.linkCount && !grant.isIgnored && !grant.isSizeLookup {
+		return unlink
 	}
-	cache.updateNode(file, func(node *node) {
-		if node.sent.unlink == unlink {
-			node.sent.unlink = nil
-		}
-	})
+	return nil
+}
+
+// orderAfterUnlink keeps the kernel from subtracting unlink twice, after which it would refuse to link the file. A reply whose
+// caller cannot see the link count gets the former one. That of a stat(2) is ignored, as the subtraction would have it be.
+// Only a reply with new permissions for an unknown call is stored as it is, because a permission check must not miss those.
+func (grant *Grant) orderAfterUnlink(file uint64, unlink *pendingUnlink, attributes *volume.Attributes) {
+	switch grant.chooseUnlinkOrder(file, unlink, attributes) {
+	case storeLinkCount:
+		grant.cache.updateNode(file, func(node *node) {
+			if node.sent.unlink == unlink {
+				node.sent.unlink = nil
+			}
+		})
+	case keepLinkCount:
+		attributes.LinkCount, attributes.Expiry = unlink.linkCount, 0
+	case ignoreLinkCount:
+		grant.cache.updateNode(file, func(node *node) {
+			if current := getPermissions(attributes); node.sent.permissions != current {
+				node.sent.skipped = current
+			}
+		})
+		grant.ignoreReply(file)
+	}
+}
+
+// unlinkOrder is the treatment of a reply whose link count lacks the name of a pendingUnlink.
+type unlinkOrder int
+
+const (
+	storeLinkCount unlinkOrder = iota
+	keepLinkCount
+	ignoreLinkCount
+)
+
+var unlinkOrders = map[CallKind]unlinkOrder{CallUnknown: storeLinkCount, CallPermissionCheck: keepLinkCount, CallStat: ignoreLinkCount}
+
+func (grant *Grant) chooseUnlinkOrder(file uint64, unlink *pendingUnlink, attributes *volume.Attributes) unlinkOrder {
+	var mayLackPermissions bool
+	grant.cache.updateNode(file, func(node *node) { mayLackPermissions = node.sent.mayLackPermissions(attributes) })
+	switch {
+	case grant.cache.checkUnlinkEnd(file, unlink):
+		return storeLinkCount
+	case !grant.showsLinkCount:
+		return keepLinkCount
+	case !mayLackPermissions:
+		return ignoreLinkCount
+	case grant.readCallKind == nil:
+		return storeLinkCount
+	}
+	return unlinkOrders[grant.readCallKind()]
+}
+
+// checkUnlinkEnd reports whether the kernel is known to have subtracted unlink. It does that under the inode's lock, so taking
+// the lock proves it. That runs in the background, because the caller of the reply can hold the lock.
+func (cache *Cache) checkUnlinkEnd(file uint64, unlink *pendingUnlink) bool {
+	call := unlink.call
+	if !unlink.isRegular {
+		return !call.isStalled()
+	} else if call.checkEnd() {
+		return true
+	}
+	call.lockWait.Do(func() { go cache.waitForUnlink(file, call) })
+	return false
 }
 
 // waitForUnlink records the end of call. A mount that cannot reach its own root has no other sign of that than the reply.
 func (cache *Cache) waitForUnlink(file uint64, call *LockedCall) {
 	for _, isTaken := cache.takeInodeLock(file); !isTaken && !call.isReplied.Load(); {
-		time.Sleep(threadPollInterval)
+		sleepFor(threadPollInterval)
 	}
 	call.hasEnded.Store(true)
 }

@@ -116,7 +116,7 @@ type instant time.Duration
 
 var processStart = time.Now()
 
-func getNow() instant { return instant(time.Since(processStart)) }
+func getNow() instant { return instant(system.GetUptime()) }
 
 func (moment instant) addDuration(duration time.Duration) instant { return moment + instant(duration) }
 

@@ -69,7 +69,7 @@ func getLeaseExpiry(attributes *volume.Attributes) clock.Instant {
 // extendCover reports whether a lease that was read at invalidationCount covers file now, and if so has it
 // checked before expiry. The caller holds the stripe's lock.
 func (cache *Cache) extendCover(file uint64, pages *pageState, expiry clock.Instant, invalidationCount uint64) bool {
-	now := clock.Now()
+	now := getLeaseTime()
 	if expiry.Sub(now) <= expiryMargin || pages.revocationCount > 0 || pages.recallCount > invalidationCount {
 		return false
 	}
@@ -80,7 +80,7 @@ func (cache *Cache) extendCover(file uint64, pages *pageState, expiry clock.Inst
 	pages.expiry = max(pages.expiry, expiry)
 	if checkAt := usableExpiry.Add(-expiryMargin); pages.checkAt == 0 || checkAt < pages.checkAt {
 		pages.checkAt = checkAt
-		time.AfterFunc(clock.GetTimerDuration(checkAt.Sub(now)), func() { cache.checkLease(file, checkAt) })
+		startTimer(clock.GetTimerDuration(checkAt.Sub(now)), func() { cache.checkLease(file, checkAt) })
 	}
 	return true
 }
@@ -101,7 +101,7 @@ func (cache *Cache) checkLease(file uint64, checkAt clock.Instant) {
 	cache.updateNode(file, func(node *node) {
 		if pages := &node.pages; pages.expiry != 0 {
 			// After a pause of this process, the present lease may be a later one.
-			mustRevoke = pages.expiry <= clock.Now() || !cache.extendCover(file, pages, max(expiry, pages.expiry), invalidationCount)
+			mustRevoke = pages.expiry <= getLeaseTime() || !cache.extendCover(file, pages, max(expiry, pages.expiry), invalidationCount)
 		}
 	})
 	if mustRevoke {
@@ -142,19 +142,20 @@ func (cache *Cache) revokeFile(file uint64) {
 	cache.stopFills(file)
 	cache.drainFills(file)
 	cache.dropPages(file)
-	defer cache.beginSizeChange(file)()
 	cache.markSize(file)
 	cache.startLockBarrier(file)
 }
 
 // hasGrace reports whether the revoked lease lasts long enough for a revocation to wait.
-func (pages *pageState) hasGrace() bool { return pages.recalledExpiry.Sub(clock.Now()) > expiryMargin }
+func (pages *pageState) hasGrace() bool {
+	return pages.recalledExpiry.Sub(getLeaseTime()) > expiryMargin
+}
 
 // revokeIfUncovered revokes a file that has users and no lease.
 func (cache *Cache) revokeIfUncovered(file uint64) {
 	var isUncovered bool
 	if cache.updateNode(file, func(node *node) { isUncovered = node.pages.userCount > 0 && node.pages.expiry == 0 }); isUncovered {
-		cache.revokeFile(file)
+		cache.recallFile(file)
 	}
 }
 
@@ -204,14 +205,14 @@ func (wait *leaseWait) requestLease(ctx context.Context) error {
 		return fmt.Errorf("file %s had no usable lease for %v: %w", fragment.Format(wait.file), leaseTimeout, syscall.EIO)
 	}
 	if wait.attemptCount++; wait.attemptCount > 2 {
-		time.Sleep(min(time.Duration(wait.attemptCount)*retryInterval, settleDuration))
+		sleepFor(min(time.Duration(wait.attemptCount)*retryInterval, settleDuration))
 	}
 	cache.waitWhile(wait.file, leaseTimeout, func(pages *pageState) bool { return pages.revocationCount > 0 })
 	if err := cache.acquireWriteLease(ctx, wait.file, wait.fill); err != nil {
 		return err
 	}
 	switch expiry := cache.backend.GetLeaseExpiry(wait.file); {
-	case expiry.Sub(clock.Now()) > expiryMargin:
+	case expiry.Sub(getLeaseTime()) > expiryMargin:
 		return nil
 	case expiry == 0 && wait.attemptCount == 1 && !wait.isWithheld: // An ordinary read is shared with other mounts, and delays no writer.
 		_, err := cache.backend.GetAttributes(ctx, wait.file)
@@ -227,7 +228,7 @@ func (wait *leaseWait) requestLease(ctx context.Context) error {
 
 // waitWhile polls the state of file for at most timeout.
 func (cache *Cache) waitWhile(file uint64, timeout time.Duration, condition func(*pageState) bool) {
-	for deadline := getNow().addDuration(timeout); getNow() < deadline; time.Sleep(retryInterval) {
+	for deadline := getNow().addDuration(timeout); getNow() < deadline; sleepFor(retryInterval) {
 		var isTrue bool
 		if cache.updateNode(file, func(node *node) { isTrue = condition(&node.pages) }); !isTrue {
 			return

@@ -21,6 +21,7 @@
 //     apply new permissions from that reply. It is exact before a short READ is answered.
 //   - Each size that a call in progress may have read from the kernel is recorded (formersize.go, readablesize.go).
 //   - No page is filled while a call under the inode's lock may still store a size that damages it (lockedcall.go).
+//   - No page is filled beyond a size that the receiver of another reply may still be storing (repliedsize.go).
 //   - A truncation takes effect only if no page is dirty during it (truncation.go).
 //   - A write of this mount drops the padded last page before it extends the file (write.go).
 //   - The kernel has this mount's own change of a size before any reply or other mount can show it (ownsize.go).

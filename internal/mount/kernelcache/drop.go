@@ -60,7 +60,7 @@ func (cache *Cache) dropRange(file uint64, dropped byteRange) {
 		select {
 		case <-done:
 			return
-		case <-time.After(blockedDropInterval):
+		case <-newTimeout(blockedDropInterval):
 		}
 	}
 }

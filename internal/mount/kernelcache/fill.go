@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -110,7 +109,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 		return 0, errNotCovered
 	}
 	uncover := func() { cache.updateNode(file, func(*node) { current.isCovered = false }) }
-	startedAt := clock.Now()
+	startedAt := getLeaseTime()
 	length, attributes, err := read()
 	isShort := uint64(length) < current.end-current.start
 	filled := byteRange{current.start, current.start + uint64(length)}
@@ -204,7 +203,8 @@ func (cache *Cache) drainFills(file uint64) {
 	var mustDrain bool
 	cache.updateNode(file, func(node *node) {
 		size := &node.pages.size
-		mustDrain = size.hasLastPage && size.markedAt != 0 && !size.isMarked
+		// If the kernel has ignored the latest lookup, those requests are below its size, and their zeros would be data.
+		mustDrain = size.hasLastPage && size.markedAt != 0 && !size.isMarked && (size.mismatchCount == 0 || !size.isUncertain())
 		if size.isDraining, end = mustDrain, size.announced; mustDrain {
 			node.pages.wakeFills(end)
 		}
@@ -216,7 +216,7 @@ func (cache *Cache) drainFills(file uint64) {
 	go cache.notifyRanges(file, []byteRange{{(end + pageSize - 1) / pageSize * pageSize, wholeFile.end}}, done)
 	select {
 	case <-done:
-	case <-time.After(ReplyMargin):
+	case <-newTimeout(ReplyMargin):
 	}
 	cache.updateNode(file, func(node *node) { node.pages.size.isDraining = false })
 }

@@ -96,13 +96,13 @@ func (cache *Cache) startLockBarrier(file uint64) {
 	}()
 	select {
 	case <-ended:
-	case <-time.After(barrierLookupTimeout):
+	case <-newTimeout(barrierLookupTimeout):
 		lookup.Do(func() {})
 	}
 	if !isLocked {
 		select {
 		case <-passed:
-		case <-time.After(settleDuration):
+		case <-newTimeout(settleDuration):
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
@@ -32,6 +33,12 @@ type Grant struct {
 	// mayAcquire states that admitAttributes may ask for the write lease.
 	mayAcquire bool
 	sizeReader *sizeReader
+	// receiver is that of SetReceiver, or 0. sizeStore is nil unless that thread may store a new size of a file.
+	receiver  procfs.Thread
+	sizeStore *LockedCall
+	// showsLinkCount states that the reply may be the result of a stat(2). readCallKind is that of its Requester.
+	showsLinkCount bool
+	readCallKind   func() CallKind
 }
 
 // BeginGrant returns a Grant. A copy that has given no timeout is an independent Grant.
@@ -61,21 +68,19 @@ func (grant *Grant) AddInode(directoryNodeID uint64, attributes *volume.Attribut
 	return nodeID, grant.AddAttributes(nodeID, attributes)
 }
 
-// AddAttributes records that the reply carries the attributes of nodeID, and returns their timeout.
+// AddAttributes records that the reply carries the attributes of nodeID, and returns their timeout. It can raise their link count.
 func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) (timeout time.Duration) {
 	if attributes.IsSealed && !fragment.IsSealedRoot(attributes.ID) {
 		return UnlimitedTimeout
 	}
 	var overtaken *pendingUnlink
 	grant.cache.updateNode(nodeID, func(node *node) {
-		if !grant.recordSize(nodeID, &node.pages, attributes.Size) {
+		if overtaken = grant.findOvertakenUnlink(&node.sent, attributes); overtaken != nil {
 			return
 		}
-		if node.sent.mayLackPermissions(attributes) {
-			node.sent.unlink = nil // The kernel must store them, even at the risk of a low link count.
-		}
-		if unlink := node.sent.unlink; unlink != nil && attributes.LinkCount < unlink.linkCount && !grant.isSizeLookup {
-			overtaken = unlink
+		grant.recordRepliedSize(nodeID, &node.pages, attributes)
+		if !grant.recordSize(nodeID, &node.pages, attributes.Size) {
+			return
 		}
 		// A timeout on a file that other mounts keep changing would delay each change.
 		isContended := node.contendedUntil != 0 && !fragment.IsDirectory(attributes.ID) && getNow() < node.contendedUntil
@@ -91,7 +96,8 @@ func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) 
 		}
 	})
 	if overtaken != nil {
-		grant.cache.orderAfterUnlink(nodeID, overtaken)
+		grant.orderAfterUnlink(nodeID, overtaken, attributes)
+		return grant.AddAttributes(nodeID, attributes)
 	}
 	return timeout
 }
@@ -120,7 +126,7 @@ func (grant *Grant) extendValidity(stripe *stripe, current *validity, leaseExpir
 	}
 	if grant.leaseNow == 0 {
 		grant.now = getNow()
-		grant.leaseNow = clock.Now()
+		grant.leaseNow = getLeaseTime()
 	}
 	remaining := min(clock.GetTimerDuration(leaseExpiry.Sub(grant.leaseNow)), maxValidity)
 	if remaining <= ReplyMargin {

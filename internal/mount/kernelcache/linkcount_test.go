@@ -57,7 +57,7 @@ func TestKernelIgnoresALinkCountThatOvertakesAnUnlink(t *testing.T) {
 	checkReply := func(step string, linkCount uint32, expected int) {
 		t.Helper()
 		attributes, grant := file.buildAttributes(), file.cache.BeginGrant()
-		attributes.LinkCount, file.invalidationCount = linkCount, 0
+		attributes.LinkCount, file.invalidationCount, grant.showsLinkCount = linkCount, 0, true
 		if grant.AddAttributes(file.id, &attributes); file.invalidationCount != expected {
 			t.Errorf("%d invalidations precede the link count %d %s, expected %d", file.invalidationCount, linkCount, step, expected)
 		}

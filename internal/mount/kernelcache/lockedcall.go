@@ -17,7 +17,7 @@ import (
 
 var errLockedCallBlocked = fmt.Errorf("a call that stores an outdated file size may be waiting for this page: %w", syscall.EINTR)
 
-// LockedCall is a system call that holds the lock of its file until it has applied the reply to one request.
+// LockedCall is a system call that applies the reply to one request. Except in repliedsize.go, it holds the lock of its file until then.
 type LockedCall struct {
 	thread procfs.Thread
 	// request is the unique ID of that request.
@@ -32,7 +32,10 @@ type LockedCall struct {
 // BeginLockedCall precedes thread's SETATTR, LINK or FALLOCATE of file, whose unique ID is request. RecordReply must follow.
 func (cache *Cache) BeginLockedCall(file uint64, thread uint32, request uint64) *LockedCall {
 	cache.EndLockedCalls(file, request, false)
-	cache.updateNode(file, func(node *node) { node.pages.size.endMisplacedCall() })
+	cache.updateNode(file, func(node *node) {
+		node.pages.size.endMisplacedCall()
+		node.pages.size.isResizePending = false
+	})
 	return &LockedCall{thread: procfs.Thread(thread), request: request, mayHaveBacklog: cache.backend.WatchBacklog()}
 }
 
@@ -82,20 +85,29 @@ func (size *sizeState) endMisplacedCall() {
 
 // checkEnd reports whether the call is known to have ended. After the reply, none of its waits is interruptible.
 func (call *LockedCall) checkEnd() bool {
-	if !call.hasEnded.Load() && call.isReplied.Load() && (call.thread.ReadStatus().IsInterruptible() || call.thread.HasExited()) {
+	if !call.hasEnded.Load() && call.isReplied.Load() && (system.ReadStatus(call.thread).IsInterruptible() || system.HasExited(call.thread)) {
 		call.hasEnded.Store(true)
 	}
 	return call.hasEnded.Load()
 }
 
+// hasStoredSize reports whether the thread is known to have stored the size of the reply, which it does before it next sleeps.
+func (call *LockedCall) hasStoredSize() bool {
+	if !call.isReplied.Load() {
+		return false
+	}
+	status := system.ReadStatus(call.thread)
+	return status != "" && !status.IsRunnable()
+}
+
 // waitForProgress reports whether the thread of the call, which must be answered, has slept or run within timeout. It is false if that is unknown.
 func (call *LockedCall) waitForProgress(timeout time.Duration) bool {
-	return call.thread.ReadStatus() != "" && waitForPreemptedThreads([]procfs.Thread{call.thread}, procfs.Thread.ReadRunTime, timeout)
+	return system.ReadStatus(call.thread) != "" && waitForPreemptedThreads([]procfs.Thread{call.thread}, system.ReadRunTime, timeout)
 }
 
 // isStalled reports whether the thread of the call is known to wait for the reply or for a processor.
 func (call *LockedCall) isStalled() bool {
-	return !call.isReplied.Load() || call.thread.ReadStatus().IsRunnable() && !call.waitForProgress(settleDuration)
+	return !call.isReplied.Load() || system.ReadStatus(call.thread).IsRunnable() && !call.waitForProgress(settleDuration)
 }
 
 // waitForStoredSize returns nil once call has raised the kernel's size of file, which it does before it next sleeps.
@@ -106,7 +118,7 @@ func (cache *Cache) waitForStoredSize(file uint64, call *LockedCall) error {
 		return errNotCovered
 	case call.checkEnd() || call.waitForProgress(ReplyMargin):
 		return nil
-	case call.thread.ReadStatus() != "":
+	case system.ReadStatus(call.thread) != "":
 		return errNotCovered
 	}
 	call.lockWait.Do(func() { go cache.revokeAfterLateMarker(file, call) })
@@ -126,7 +138,7 @@ func (cache *Cache) revokeAfterLateMarker(file uint64, call *LockedCall) {
 // waitForEnd takes the lock of file after call, and returns the kernel's size. isKnown is false if that has failed
 // until the call was otherwise known to have ended.
 func (cache *Cache) waitForEnd(file uint64, call *LockedCall) (kernelSize uint64, isKnown bool) {
-	for ; !call.hasEnded.Load() && !cache.isDisabled.Load(); time.Sleep(ReplyMargin) {
+	for ; !call.hasEnded.Load() && !cache.isDisabled.Load(); sleepFor(ReplyMargin) {
 		if kernelSize, isKnown = cache.takeInodeLock(file); isKnown {
 			call.hasEnded.Store(true)
 			break
@@ -139,11 +151,13 @@ func (cache *Cache) waitForEnd(file uint64, call *LockedCall) (kernelSize uint64
 type imposedSize struct {
 	call             *LockedCall
 	size, zeroedFrom uint64
+	// isUnchanged states that the kernel had size at the reply. Unless it gets another one first, the call then touches no page.
+	isUnchanged bool
 }
 
 // newImposedSize describes the size in the reply to call. In an extension, recent kernels zero the pages from their previous size on.
 func (size *sizeState) newImposedSize(call *LockedCall, value uint64) *imposedSize {
-	return &imposedSize{call, value, min(value, size.lowerBound)}
+	return &imposedSize{call, value, min(value, size.lowerBound), size.lowerBound >= value && !size.mayExceed(value)}
 }
 
 // setImposedSize requires the stripe's lock. imposed may be nil. If file has had pages, the wait for the call's end begins
@@ -169,7 +183,14 @@ func (size *sizeState) differsFromImposed(value uint64) bool {
 // beginSizeChange precedes a notification that replaces the imposed size of file. finish must follow it.
 func (cache *Cache) beginSizeChange(file uint64) (finish func()) {
 	var imposed *imposedSize
-	if cache.updateNode(file, func(node *node) { imposed = node.pages.size.imposed }); imposed != nil && imposed.call.checkEnd() {
+	var isUnchanged bool
+	cache.updateNode(file, func(node *node) {
+		size := &node.pages.size
+		imposed = size.imposed
+		isUnchanged = imposed != nil && imposed.isUnchanged && size.announced == imposed.size && !size.mayExceed(imposed.size)
+	})
+	// The thread's next call can have the lock and wait for a READ, so that nothing else would prove the end of this one.
+	if imposed != nil && (imposed.call.checkEnd() || isUnchanged && imposed.call.hasStoredSize()) {
 		cache.updateNode(file, func(node *node) {
 			if size := &node.pages.size; size.imposed == imposed {
 				size.recordLateStore()
@@ -203,7 +224,7 @@ func (cache *Cache) replaceOutdatedSize(file uint64, imposed *imposedSize) {
 	for hasEnded := false; !hasEnded && !cache.isDisabled.Load(); hasEnded = imposed.call.checkEnd() {
 		select {
 		case isReplaced = <-results:
-		case <-time.After(settleDuration):
+		case <-newTimeout(settleDuration):
 		}
 	}
 	defer cache.updateNode(file, func(node *node) { node.openCount-- })
@@ -219,7 +240,7 @@ func (cache *Cache) replaceOutdatedSize(file uint64, imposed *imposedSize) {
 		}
 	})
 	if !isReplaced {
-		cache.revokeFile(file)
+		cache.recallFile(file)
 		cache.updateNode(file, func(node *node) { node.pages.revocationCount-- })
 	}
 }
@@ -230,6 +251,11 @@ func (size *sizeState) findConflictingCall(fileSize uint64, filled byteRange, is
 		isHarmless := imposed.size == fileSize && imposed.zeroedFrom == fileSize
 		if !isHarmless && (isShort || filled.end > imposed.zeroedFrom) {
 			return imposed.call
+		}
+	}
+	for _, replied := range size.replied {
+		if filled.end > max(replied.size, filled.start) {
+			return replied.call
 		}
 	}
 	return nil

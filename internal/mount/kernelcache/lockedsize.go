@@ -2,6 +2,7 @@ package kernelcache
 
 import (
 	"context"
+	"math"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
@@ -15,7 +16,8 @@ import (
 //     the kernel lets the caller's next append take the lock before a waiter that it has just woken.
 //
 // Both fetch the size as SEEK_END does, which has the inode's lock too. So they wait for nothing that needs that lock.
-// The kernel ignores each lower size during fallocate(2), so only a queued hold follows that (journal/bug-310-size-marker.md).
+// The kernel ignores each lower size during fallocate(2). So its capability probe takes the write lease and replaces the marker
+// in advance, and the call then needs no recall (journal/bug-310-size-marker.md).
 
 // hasLockedAppender reports whether the marker of file can become the position of an append under an exclusive file lock of this mount.
 func (cache *Cache) hasLockedAppender(file uint64) bool {
@@ -33,7 +35,8 @@ func (pages *pageState) mayHaveMarker() bool {
 	return pages.recallingCount+pages.revocationCount > 0 || pages.size.mayExceed(SizeMarker-1)
 }
 
-// GuardSize precedes a synchronous WRITE or an FSYNC of file. finish must precede the reply. With mayRestore, it replaces a marker
+// GuardSize precedes a synchronous WRITE, an FSYNC, a LINK or a SETATTR without a size of file. finish must precede the reply, and the
+// choice of its size. From then on the call must wait for no recall, since those wait for its end. With mayRestore, it replaces a marker
 // that was set meanwhile. That can wait for the release of the write lease, so mayRestore must be false while the request defers it.
 func (cache *Cache) GuardSize(ctx context.Context, file uint64) (finish func(mayRestore bool)) {
 	if !cache.hasLockedAppender(file) {
@@ -46,6 +49,7 @@ func (cache *Cache) GuardSize(ctx context.Context, file uint64) (finish func(may
 			// The check and the end of the guard are one step, so each recall either precedes it or waits for its own hold.
 			cache.updateNode(file, func(node *node) {
 				pages := &node.pages
+				pages.restoration.unlockExpectedUntil = getNow().addDuration(ReplyMargin)
 				// The kernel raises its size after the reply to a misplaced append, which no lookup may precede.
 				isMisplaced := pages.size.misplacedAt != 0 && !pages.size.misplacedCall.isReplied.Load()
 				if mustRestore = mayRestore && pages.mayHaveMarker() && !isMisplaced && attemptCount < refreshAttemptCount; !mustRestore {
@@ -59,6 +63,31 @@ func (cache *Cache) GuardSize(ctx context.Context, file uint64) (finish func(may
 			mayRestore = cache.fetchExactSize(ctx, file) == nil
 		}
 	}
+}
+
+// PrepareChange precedes the change of attributes for a SETATTR of file that has size, which is math.MaxUint64 if it has none.
+// isResize is false if the file keeps its size all the same. finish must follow the change, with its error.
+func (cache *Cache) PrepareChange(ctx context.Context, file, size uint64, isResize bool) (finish func(error)) {
+	if isResize {
+		return cache.PrepareResize(file, size)
+	} else if size != math.MaxUint64 { // The kernel ignores each lookup until the reply.
+		return func(error) {}
+	}
+	finishGuard := cache.GuardSize(ctx, file)
+	return func(err error) { finishGuard(err == nil) }
+}
+
+// PrepareAllocation precedes the reply to the capability probe of a fallocate(2) of file, which holds the inode's lock.
+func (cache *Cache) PrepareAllocation(ctx context.Context, file uint64) {
+	if cache.hasLockedAppender(file) {
+		finishGuard := cache.GuardSize(ctx, file)
+		finishGuard(cache.backend.AcquireWriteLease(ctx, file) == nil)
+	}
+}
+
+// mayWaitForRecall reports whether the holder of the inode's lock may be waiting for a recall, which must then not wait for the lock.
+func (pages *pageState) mayWaitForRecall() bool {
+	return pages.restoration.guardCount > 0 || pages.hasLockedRequest() && getNow() >= pages.restoration.unlockExpectedUntil
 }
 
 // CoverTruncation precedes MarkAfterTruncation. A reply is the only way to lower the kernel's size during a truncation, and has the marker

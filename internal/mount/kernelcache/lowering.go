@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"syscall"
@@ -44,7 +45,7 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 	}
 	if delay := cache.GetChangeDelay(attributes); delay > 0 {
 		beforeWait()
-		time.Sleep(delay)
+		sleepFor(delay)
 		return errNotCovered
 	}
 	if err := cache.waitForWrites(file); err != nil {
@@ -106,7 +107,10 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 	cache.updateNode(file, func(node *node) {
 		areFillsDelayed := node.pages.areFillsHeld() || node.pages.lacksWriteLease() && node.pages.wakeFills(0) ||
 			!isLeased && !node.pages.isFinishingLookups && slices.ContainsFunc(node.pages.fills, func(current *fill) bool { return !current.isWriteLeaseDenied })
-		if isWriting = len(node.pages.preparedWrites) > 0 || node.pages.size.misplacedAt != 0 || areFillsDelayed; !isWriting {
+		// The kernel ignores each lookup during a truncation, although the mount would record its size.
+		isTruncating := node.pages.size.truncationCount > 0 && node.pages.size.truncatedSize != math.MaxUint64
+		isWriting = len(node.pages.preparedWrites) > 0 || node.pages.size.misplacedAt != 0 || areFillsDelayed || isTruncating
+		if !isWriting {
 			node.pages.size.pendingLookupCount += lookupCount
 			node.pages.size.areLookupsLeased = isLeased
 			node.openCount += lookupCount // The counts must outlive a concurrent close.
@@ -123,7 +127,7 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 				cache.updateNode(file, func(node *node) {
 					lookup.size, node.pages.size.lookups = size, append(node.pages.size.lookups, lookup)
 				})
-				time.AfterFunc(ReplyMargin, func() { results <- result{size: size} })
+				startTimer(ReplyMargin, func() { results <- result{size: size} })
 			})
 			cache.updateNode(file, func(node *node) {
 				node.pages.size.lookups = slices.DeleteFunc(node.pages.size.lookups, func(other *sizeLookup) bool { return other == lookup })

@@ -1,9 +1,7 @@
 package kernelcache
 
 import (
-	"runtime"
 	"slices"
-	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -93,31 +91,15 @@ func (size *sizeState) finishRaise(value uint64) {
 // raiseAroundReads follows beginRaise, and returns once the kernel's size of file is at least value. The notification stores the size
 // and then waits for a READ of the last page, which can be waiting for the caller. So it has its own thread, and is left behind if that sleeps.
 func (cache *Cache) raiseAroundReads(file, value uint64) {
-	senders, done := make(chan procfs.OwnThread, 1), make(chan struct{})
-	go func() {
-		defer close(done)
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		sender, _ := procfs.GetOwnThread() // The mount cannot start without /proc.
-		senders <- sender
-		cache.checkNotification(cache.kernel.RaiseSize(file, value))
+	system.RaiseSizeUntilBlocked(cache.kernel, file, value, func(err error) {
+		cache.checkNotification(err)
 		cache.updateNode(file, func(node *node) {
 			size := &node.pages.size
 			if size.finishRaise(value); size.announced < value {
 				size.recordExcess(value, 0)
 			}
 		})
-	}()
-	for sender := <-senders; ; {
-		select {
-		case <-done:
-			return
-		case <-time.After(retryInterval):
-		}
-		if sender.IsBlocked() {
-			return
-		}
-	}
+	})
 }
 
 // PrepareResize follows RequireCleanPages, and precedes the truncation of file to newSize. When it returns, each use
@@ -165,6 +147,6 @@ func (cache *Cache) raiseBeforeResize(file, newSize uint64) {
 			readers = append(readers, procfs.Thread(thread))
 		}
 	})
-	waitForPreemptedThreads(readers, procfs.Thread.ReadRunTime, ReplyMargin)
+	waitForPreemptedThreads(readers, system.ReadRunTime, ReplyMargin)
 	cache.raiseAroundReads(file, newSize)
 }

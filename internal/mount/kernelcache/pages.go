@@ -2,7 +2,6 @@ package kernelcache
 
 import (
 	"context"
-	"sync"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
@@ -14,7 +13,7 @@ import (
 type pageState struct {
 	// changeMutex is held while all pages are dropped, and until the size that follows is raised to the marker.
 	// Its holder waits for a lease only in a write-back, and only until IsDropUrgent.
-	changeMutex sync.Mutex
+	changeMutex sleepingMutex
 	// mayExist is set before each reply that fills pages, and cleared before the pages are dropped.
 	mayExist bool
 	// version is not newer than any page.
@@ -120,6 +119,8 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 		if imposed := pages.size.imposed; imposed != nil && kind.Opener != 0 && imposed.call.thread == kind.Opener {
 			imposed.call.hasEnded.Store(true)
 		}
+		pages.size.endRepliedSizes(kind.Opener)
+		cache.watchRepliedSizes(file, &pages.size)
 		if pages.countUser(kind, 1); pages.userCount == 1 {
 			pages.expiry = 0
 		}

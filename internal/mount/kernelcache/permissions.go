@@ -16,9 +16,19 @@ import (
 // Requester is the thread that waits for a LOOKUP or a GETATTR.
 type Requester struct {
 	Thread, UID, GID uint32
-	// IsStat reports whether the request is known to be that of stat(2), and no permission check. It may be nil.
-	IsStat func() bool
+	// ReadCallKind tells the purpose of a GETATTR. It may be nil.
+	ReadCallKind func() CallKind
 }
+
+// CallKind is the purpose of a GETATTR without a handle.
+type CallKind int
+
+// The reply to CallUnknown must be right for both of the others.
+const (
+	CallUnknown CallKind = iota
+	CallStat
+	CallPermissionCheck
+)
 
 // isEquivalent reports whether each permission check of requester has the same result under both.
 func (old permissions) isEquivalent(current permissions, requester Requester) bool {
@@ -55,7 +65,7 @@ func (cache *Cache) skipPermissions(attributes *volume.Attributes, use SizeUse, 
 		}
 	})
 	// A permission check after a LOOKUP sends its own GETATTR.
-	return maySkip && (use == SizeUnused || isEquivalent || requester.IsStat != nil && requester.IsStat()) &&
+	return maySkip && (use == SizeUnused || isEquivalent || requester.ReadCallKind != nil && requester.ReadCallKind() == CallStat) &&
 		cache.checkNotification(cache.kernel.InvalidateAttributes(nodeIDs[0]))
 }
 

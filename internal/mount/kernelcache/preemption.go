@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 )
 
@@ -33,7 +32,7 @@ func (openers *openerList) addOpener(thread procfs.Thread) {
 func (openers *openerList) listThreads() (threads []procfs.Thread) {
 	for _, opener := range openers {
 		if !slices.Contains(threads, opener) {
-			threads = append(threads, opener.ListSiblings()...)
+			threads = append(threads, system.ListSiblings(opener)...)
 		}
 	}
 	return threads
@@ -44,13 +43,13 @@ func (pages *pageState) getPreemptionTimeout() time.Duration {
 	switch {
 	case pages.size.droppedAt <= pages.size.settledAt:
 		return 0
-	case max(pages.expiry, pages.recalledExpiry).Sub(clock.Now()) > preemptionTimeout+expiryMargin:
+	case max(pages.expiry, pages.recalledExpiry).Sub(getLeaseTime()) > preemptionTimeout+expiryMargin:
 		return preemptionTimeout
 	}
 	return ReplyMargin
 }
 
-// waitForPreemptedThreads reports whether each of threads has slept or run within timeout. readRunTime is procfs.Thread.ReadRunTime.
+// waitForPreemptedThreads reports whether each of threads has slept or run within timeout. readRunTime is System.ReadRunTime.
 func waitForPreemptedThreads(threads []procfs.Thread, readRunTime func(procfs.Thread) (time.Duration, bool), timeout time.Duration) bool {
 	deadline, startTimes := time.Now().Add(timeout), map[procfs.Thread]time.Duration{}
 	for _, thread := range threads {
@@ -59,7 +58,7 @@ func waitForPreemptedThreads(threads []procfs.Thread, readRunTime func(procfs.Th
 		}
 	}
 	for len(startTimes) > 0 && time.Now().Before(deadline) {
-		time.Sleep(threadPollInterval)
+		sleepFor(threadPollInterval)
 		maps.DeleteFunc(startTimes, func(thread procfs.Thread, startTime time.Duration) bool {
 			runTime, isRunnable := readRunTime(thread)
 			return !isRunnable || runTime-startTime >= minProgressTime

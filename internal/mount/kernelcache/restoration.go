@@ -28,6 +28,8 @@ type restorationState struct {
 	holds         holdState
 	// guardCount counts the requests between GuardSize and its finish.
 	guardCount int
+	// Until unlockExpectedUntil, the holder of the inode's lock is a call whose guard has finished, or a later call with a guard.
+	unlockExpectedUntil instant
 	// isOutdated states that another mount may have changed the size. It matters only without users, when no recall sets the marker.
 	isOutdated bool
 	// hasLeaseCheck states that checkAppenderLease is scheduled, and hasHadLock that a lock on the file was granted.
@@ -64,7 +66,7 @@ func (cache *Cache) scheduleRestoration(file uint64, pages *pageState) {
 		state.delay = 0
 	}
 	state.isScheduled, state.delay = true, min(max(2*state.delay, minRestorationDelay), contentionDuration)
-	time.AfterFunc(state.delay, func() {
+	startTimer(state.delay, func() {
 		cache.restoreSizeInSlot(file)
 		cache.updateNode(file, func(node *node) {
 			node.pages.restoration.isScheduled, node.pages.restoration.attemptedAt = false, getNow()
@@ -170,7 +172,7 @@ func (grant *Grant) addAppender(attributes *volume.Attributes, isCreated bool) {
 		state.isOutdated = !isExact || !hasLease || node.pages.recallCount > grant.invalidationCount
 		if !state.hasLeaseCheck {
 			state.hasLeaseCheck = true
-			time.AfterFunc(leaseCheckInterval, func() { cache.checkAppenderLease(file) })
+			startTimer(leaseCheckInterval, func() { cache.checkAppenderLease(file) })
 		}
 	})
 	if hasLease && !isCreated {
@@ -194,7 +196,7 @@ func (cache *Cache) checkAppenderLease(file uint64) {
 	if cache.backend.GetLeaseExpiry(file) == 0 {
 		cache.updateNode(file, func(node *node) { cache.outdateSize(file, &node.pages) })
 	}
-	time.AfterFunc(leaseCheckInterval, func() { cache.checkAppenderLease(file) })
+	startTimer(leaseCheckInterval, func() { cache.checkAppenderLease(file) })
 }
 
 // RefreshSizeForLock follows the grant of a lock on file, and returns once the kernel has the size that the previous holder has left.

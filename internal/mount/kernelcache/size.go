@@ -85,6 +85,8 @@ type sizeState struct {
 	// imposed is nil unless its call may be in progress. It moves to outdated when the file may get another size (lockedcall.go).
 	imposed  *imposedSize
 	outdated []*imposedSize
+	// replied has the sizes that threads without the inode's lock may be storing (repliedsize.go).
+	replied []*repliedSize
 	// imposedUntil is the time by which the kernel has applied the replies that would replace even a later marker.
 	imposedUntil instant
 	markTimer    *time.Timer
@@ -216,16 +218,17 @@ func (cache *Cache) keepKernelSize(file uint64, call *LockedCall, resultSize uin
 // PrepareImposedSize sets the size of attributes for the reply to call's LINK or SETATTR, which the kernel stores even after
 // a later size. A file for which needsMarkerInReply is true is revoked first.
 func (cache *Cache) PrepareImposedSize(attributes *volume.Attributes, call *LockedCall) {
+	isLocked := cache.hasLockedAppender(attributes.ID)
 	cache.serveWaitingReaders(attributes.ID) // Each marker delays their lookups by settleDuration.
 	for file, resultSize := attributes.ID, attributes.Size; ; {
 		invalidationCount := cache.invalidationCount.Load()
 		attributes.Size = cache.keepKernelSize(file, call, resultSize)
 		var needsMarker bool
-		cache.updateNode(file, func(node *node) { needsMarker = node.needsMarkerInReply(call) })
+		cache.updateNode(file, func(node *node) { needsMarker = node.needsMarkerInReply(call, isLocked) })
 		if needsMarker && attributes.Size < SizeMarker {
 			cache.revokeFile(file)
 		} else if delay := cache.GetChangeDelay(attributes); delay > 0 {
-			time.Sleep(delay)
+			sleepFor(delay)
 		} else if attributes.Size >= SizeMarker || cache.admitImposedSize(file, call, attributes.Size, invalidationCount) {
 			return
 		}
@@ -246,10 +249,11 @@ func (cache *Cache) admitImposedSize(file uint64, call *LockedCall, value, inval
 
 // needsMarkerInReply reports whether the true size is likely to differ from the kernel's when it is stored, so that a READ would have to fail.
 // An append would take the marker as its position, so with an appender an uncertain size or an unknown thread does not count.
-func (file *node) needsMarkerInReply(call *LockedCall) bool {
+// Neither does a recent recall with isLocked, the result of hasLockedAppender: no other mount is expected to change the size.
+func (file *node) needsMarkerInReply(call *LockedCall, isLocked bool) bool {
 	pages := &file.pages
 	isUnverifiable := pages.size.isUncertain() || call.thread == 0 && pages.storerCount > 0
-	return pages.hasHadFills() && (pages.hasWaitingFills() || getNow() < file.contendedUntil || isUnverifiable && pages.restoration.appenderCount == 0)
+	return pages.hasHadFills() && (pages.hasWaitingFills() || !isLocked && getNow() < file.contendedUntil || isUnverifiable && pages.restoration.appenderCount == 0)
 }
 
 func (pages *pageState) hasWaitingFills() bool {
@@ -277,7 +281,7 @@ func (cache *Cache) recordImposedSize(file uint64, pages *pageState, size uint64
 // scheduleMark sets the marker again after delay, unless a lease covers file by then. The caller holds the stripe's lock.
 func (cache *Cache) scheduleMark(file uint64, size *sizeState, delay time.Duration) {
 	if size.markTimer == nil {
-		size.markTimer = time.AfterFunc(delay, func() { cache.revokeIfUncovered(file) })
+		size.markTimer = startTimer(delay, func() { cache.revokeIfUncovered(file) })
 	} else {
 		size.markTimer.Reset(delay)
 	}
@@ -293,7 +297,7 @@ func (cache *Cache) prepareGrowth(attributes *volume.Attributes, pages *pageStat
 			settleTime = pages.size.droppedAt.addDuration(settleDuration)
 		}
 	})
-	time.Sleep(settleTime.getRemainingTime())
+	sleepFor(settleTime.getRemainingTime())
 }
 
 // mustRaiseSize reports whether the kernel's file size must be raised before attributes are sent.
@@ -365,6 +369,7 @@ func (cache *Cache) markSize(file uint64) {
 		return
 	}
 	cache.waitForSizeReaders(file, settleTime)
+	defer cache.beginSizeChange(file)()
 	var marker uint64
 	cache.updateNode(file, func(node *node) { marker = cache.recordMarker(file, node) })
 	cache.notifySize(file, marker)
@@ -406,9 +411,9 @@ func (cache *Cache) waitForSizeReaders(file uint64, settleTime instant) {
 		readers, size.readers = size.readers, nil
 	})
 	if timeout > 0 {
-		waitForPreemptedThreads(openers.listThreads(), procfs.Thread.ReadRunTime, timeout)
+		waitForPreemptedThreads(openers.listThreads(), system.ReadRunTime, timeout)
 	}
-	time.Sleep(settleTime.getRemainingTime())
+	sleepFor(settleTime.getRemainingTime())
 	for thread, repliedAt := range readers {
 		waitForThread(thread, repliedAt)
 	}
@@ -417,8 +422,8 @@ func (cache *Cache) waitForSizeReaders(file uint64, settleTime instant) {
 
 // waitForThread returns when thread has used the reply that it got at repliedAt, as it has once it sleeps.
 func waitForThread(thread uint32, repliedAt instant) {
-	time.Sleep(repliedAt.addDuration(settleDuration).getRemainingTime())
-	for getNow() < repliedAt.addDuration(ReplyMargin) && procfs.Thread(thread).ReadStatus().IsRunnable() {
-		time.Sleep(threadPollInterval)
+	sleepFor(repliedAt.addDuration(settleDuration).getRemainingTime())
+	for getNow() < repliedAt.addDuration(ReplyMargin) && system.ReadStatus(procfs.Thread(thread)).IsRunnable() {
+		sleepFor(threadPollInterval)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
@@ -33,7 +32,7 @@ func (cache *Cache) hasWaitingReaders(file uint64) (isFound bool) {
 // serveWaitingReaders returns when file has no such readers or no lease, or after fillTimeout.
 func (cache *Cache) serveWaitingReaders(file uint64) {
 	deadline := getNow().addDuration(fillTimeout)
-	for ; getNow() < deadline && cache.hasWaitingReaders(file) && cache.backend.GetLeaseExpiry(file).Sub(clock.Now()) > expiryMargin; time.Sleep(time.Millisecond) {
+	for ; getNow() < deadline && cache.hasWaitingReaders(file) && cache.backend.GetLeaseExpiry(file).Sub(getLeaseTime()) > expiryMargin; sleepFor(time.Millisecond) {
 		cache.updateNode(file, func(node *node) { node.pages.wakeFills(0) })
 	}
 }

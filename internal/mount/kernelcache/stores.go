@@ -50,7 +50,7 @@ func (cache *Cache) postponeWatchdog(file uint64, finished <-chan struct{}) {
 	for {
 		cache.updateNode(file, func(node *node) {
 			pages := &node.pages
-			postponedExpiry := min(pages.recalledExpiry, clock.Now().Add(expiryMargin))
+			postponedExpiry := min(pages.recalledExpiry, getLeaseTime().Add(expiryMargin))
 			isArmed := pages.revocationCount > 0 && pages.userCount > 0 && pages.recalledExpiry != 0
 			if isArmed && postponedExpiry > pages.getUsableExpiry(pages.recalledExpiry) {
 				cache.watchdog.Arm(&pages.watchdogSlot, file, postponedExpiry)
@@ -59,7 +59,7 @@ func (cache *Cache) postponeWatchdog(file uint64, finished <-chan struct{}) {
 		select {
 		case <-finished:
 			return
-		case <-time.After(postponementInterval):
+		case <-newTimeout(postponementInterval):
 		}
 	}
 }
@@ -96,7 +96,7 @@ func (pages *pageState) outdateUnsavedPages() {
 	}
 }
 
-// recallFile is revokeFile for a recall. isLocked is the result of hasLockedAppender, with which a hold precedes the marker.
+// recallFile is revokeFile for a recall, and for any other revocation outside a request. isLocked is the result of hasLockedAppender, with which a hold precedes the marker.
 func (cache *Cache) recallFile(file uint64) (isLocked bool) {
 	pages := cache.updatePages(file, func(node *node) {
 		if node.openCount > 0 {
@@ -119,7 +119,7 @@ func (cache *Cache) IsDropUrgent(file uint64) (isUrgent bool) {
 	cache.updateNode(file, func(node *node) {
 		isUrgent, expiry = node.pages.recallingCount+node.pages.writeCount > 0, node.pages.getUsableExpiry(expiry)
 	})
-	return isUrgent || expiry.Sub(clock.Now()) <= expiryMargin
+	return isUrgent || expiry.Sub(getLeaseTime()) <= expiryMargin
 }
 
 // checkWriteLease reports whether current may fill pages now. Those that can receive stores need the write lease.

@@ -71,7 +71,7 @@ func (cache *Cache) waitForEarlierTruncations(file uint64) {
 func (cache *Cache) waitForInodeLock(file uint64) {
 	select {
 	case <-cache.startLockWait(file):
-	case <-time.After(ReplyMargin):
+	case <-newTimeout(ReplyMargin):
 	}
 }
 
@@ -167,6 +167,9 @@ func (cache *Cache) BeginTruncation(file, size uint64) {
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		pages.size.truncationCount++
+		if size != math.MaxUint64 {
+			pages.restoration.unlockExpectedUntil = 0
+		}
 		pages.size.extension = ownExtension{} // The inode's lock has ordered this call after that one.
 		pages.size.truncatedSize, pages.size.isResizePending = size, false
 		if pages.size.lowerBound = min(pages.size.lowerBound, size); size != math.MaxUint64 && pages.storerCount > 0 {
@@ -180,7 +183,7 @@ func (cache *Cache) RequireCleanPages(file uint64) error {
 	var isSuspended, mayBeDirty bool
 	var dropped chan struct{}
 	cache.waitForEarlierLookups(file)
-	for start := getNow(); ; time.Sleep(retryInterval) {
+	for start := getNow(); ; sleepFor(retryInterval) {
 		timeout := cleanDropTimeout
 		cache.updateNode(file, func(node *node) {
 			pages := &node.pages
@@ -254,10 +257,10 @@ func (cache *Cache) MarkAfterTruncation(file uint64, call *LockedCall, size uint
 
 // markIfContended records imposed, which may be nil, unless the marker replaces it.
 func (cache *Cache) markIfContended(file uint64, imposed *imposedSize) (marker uint64, isMarked bool) {
-	lacksWriteLease := cache.lacksLeaseForStores(file)
+	lacksWriteLease, isLocked := cache.lacksLeaseForStores(file), cache.hasLockedAppender(file)
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
-		isInUse := len(pages.fills) > 0 || pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)
+		isInUse := len(pages.fills) > 0 || !isLocked && pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)
 		isMarked = pages.userCount > 0 && (pages.expiry == 0 || lacksWriteLease || isInUse && getNow() < node.contendedUntil)
 		if pages.size.isResizePending = !isMarked; !isMarked {
 			cache.setImposedSize(file, pages, imposed)
@@ -274,7 +277,7 @@ func (cache *Cache) markIfContended(file uint64, imposed *imposedSize) (marker u
 	}()
 	select {
 	case <-revoked:
-	case <-time.After(truncationRevokeTimeout):
+	case <-newTimeout(truncationRevokeTimeout):
 		isMarked = false
 	}
 	cache.updateNode(file, func(node *node) {

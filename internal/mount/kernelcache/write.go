@@ -5,7 +5,6 @@ import (
 	"math"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 )
@@ -144,7 +143,7 @@ func (write *Write) PrepareWrite() {
 	}()
 	select {
 	case <-done:
-	case <-time.After(lookupTimeout): // A truncation can delay the write-back of a dirty page, and wait for an asynchronous write.
+	case <-newTimeout(lookupTimeout): // A truncation can delay the write-back of a dirty page, and wait for an asynchronous write.
 	}
 }
 

@@ -47,3 +47,13 @@ func (thread Thread) HasExited() bool {
 	_, err := unix.Getpriority(unix.PRIO_PROCESS, int(thread))
 	return errors.Is(err, unix.ESRCH)
 }
+
+// IsTruncatingPages reports whether thread sleeps within truncate_pagecache. That is known only if its kernel stack can be read,
+// and ends in a sleep: the stack of a thread that has a processor is arbitrary.
+func (thread Thread) IsTruncatingPages() (isTruncating, isKnown bool) {
+	if !CanReadStacks() {
+		return false, false
+	}
+	stack, err := thread.ReadWhenAsleep("stack", 0)
+	return strings.Contains(stack, " truncate_"), err == nil && stack != "" && !thread.ReadStatus().IsRunnable()
+}
