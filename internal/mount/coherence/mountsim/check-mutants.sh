@@ -1,0 +1,37 @@
+#!/usr/bin/env bash
+# Shows that the simulation's checks can fail. Each mutant removes one safeguard from the mount, and
+# the named workloads must then report the expected kind of violation. With arguments, it checks only those mutants.
+set -euo pipefail
+cd "$(dirname "$0")/../../../.."
+export package=./internal/mount/coherence/mountsim
+# shellcheck source=tools/mutants.sh
+source tools/mutants.sh
+
+check_mutant no-marker RandomRuns/readers/idle 'early end of file' \
+  mount/kernelcache/size.go 'cache.notifySize(file, marker)' '_ = marker'
+
+check_mutant no-drop-at-recall RandomRuns/readers/idle 'stale read|zeros' \
+  mount/kernelcache/drop.go 'if mustDrop {' 'if false && mustDrop {'
+
+check_mutant no-lowering-before-short-read RandomRuns/readers/idle 'zeros from splice' \
+  mount/kernelcache/fill.go 'err = cache.lowerSize(ctx, &attributes, receivedAt, uncover)' '_ = receivedAt'
+
+check_mutant fill-without-write-lease RandomRuns/stores/idle 'lost data' \
+  mount/kernelcache/stores.go 'if !isNeeded {' 'if true {'
+
+check_mutant imposed-size-ignored RandomRuns/truncations/preempted 'lost data|zeros in a mapping|early end of file|wrong size' \
+  mount/kernelcache/lockedcall.go 'imposed != nil && node.pages.userCount > 0 {' 'imposed != nil && false {'
+
+check_mutant replied-size-ignored RandomRuns/opens/preempted 'lost data|zeros in a mapping' \
+  mount/kernelcache/repliedsize.go 'grant.receiver = procfs.Thread(thread)' '_ = thread'
+
+check_mutant link-count-unordered RandomRuns/links/idle 'missed link' \
+  mount/kernelcache/attributes.go 'unlink != nil && attributes.LinkCount' 'false && attributes.LinkCount'
+
+check_mutant no-hold-under-lock RandomRuns/locked/idle 'wrong position' \
+  mount/kernelcache/stores.go 'cache.holdAppends(file, (*pageState).admitLockedHold, lockedHoldTimeout)' ''
+
+check_mutant allocation-unprepared RandomRuns/locked/idle 'wrong position' \
+  mount/kernelcache/lockedsize.go 'cache.backend.AcquireWriteLease(ctx, file) == nil' 'false'
+
+wait_for_mutants

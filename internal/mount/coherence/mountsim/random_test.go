@@ -1,0 +1,152 @@
+package mountsim
+
+import (
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence/kernelmodel"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+)
+
+var (
+	firstSeed             = flag.Uint64("first-seed", 1, "the first seed of each workload")
+	seedCount             = flag.Uint64("seeds", 20, "the number of seeds of each workload and machine")
+	isStoppingAtViolation = flag.Bool("stop-at-violation", false, "end a workload at its first seed that fails")
+	isTracing             = flag.Bool("trace", false, "print each step of the kernel and of the owner")
+)
+
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(1)  // Goroutines that become runnable at one instant then run in a fixed order, unless the runtime preempts one.
+	debug.SetGCPercent(-1) // runSimulation collects between two runs, because a collection preempts goroutines.
+	os.Exit(m.Run())
+}
+
+var (
+	readOnly  = kernelcache.HandleKind{}
+	writeOnly = kernelcache.HandleKind{IsWritable: true}
+	readWrite = kernelcache.HandleKind{IsWritable: true, MayStore: true}
+	appending = kernelcache.HandleKind{IsWritable: true, IsAppending: true, MayStore: true}
+)
+
+type sim = simulation
+
+var (
+	attributeReads = []operation{(*sim).stat, (*sim).seekToEnd, (*sim).walkPath}
+	remoteChanges  = []operation{(*sim).appendRemotely, (*sim).appendRemotely, (*sim).changeModeRemotely}
+	openingThreads = [][]operation{{(*sim).openAndMap}, {(*sim).stat, (*sim).walkPath}, {(*sim).stat, (*sim).walkPath}, {(*sim).appendRemotely}}
+)
+
+var workloads = map[string]workload{
+	"readers": {
+		handles: []kernelcache.HandleKind{readOnly},
+		threads: [][]operation{{(*sim).splice}, {(*sim).load}, attributeReads, append([]operation{(*sim).truncateRemotely}, remoteChanges...)},
+	},
+	"stores": {
+		handles: []kernelcache.HandleKind{readWrite},
+		threads: [][]operation{{(*sim).store, (*sim).load}, attributeReads, append([]operation{(*sim).readRemotely}, remoteChanges...)},
+	},
+	"appends": {
+		handles: []kernelcache.HandleKind{appending},
+		threads: [][]operation{
+			{(*sim).append, (*sim).append, (*sim).changeMode}, {(*sim).splice, (*sim).load, (*sim).store}, {(*sim).stat, (*sim).seekToEnd}, {(*sim).appendRemotely},
+		},
+	},
+	"truncations": {
+		handles: []kernelcache.HandleKind{readOnly, writeOnly},
+		threads: [][]operation{
+			{(*sim).truncate, (*sim).allocate, (*sim).overwrite}, {(*sim).splice, (*sim).load}, {(*sim).stat, (*sim).seekToEnd}, {(*sim).appendRemotely},
+		},
+	},
+	"links": {
+		handles: []kernelcache.HandleKind{readOnly, writeOnly},
+		threads: [][]operation{{(*sim).linkAndUnlink}, {(*sim).overwrite}, {(*sim).load}, attributeReads, remoteChanges},
+	},
+	"opens": {threads: openingThreads},
+	"locked": {
+		handles: []kernelcache.HandleKind{appending}, hasLock: true,
+		threads: [][]operation{
+			{(*sim).append, appendAfter((*sim).store), appendAfter((*sim).allocate), appendAfter((*sim).changeMode), appendAfter((*sim).linkAndUnlink)},
+			{(*sim).pollRemotely},
+		},
+	},
+}
+
+// machine is a policy of stalls, and the known issues of the README that those cause.
+type machine struct {
+	stalls     kernelmodel.StallPolicy
+	knownKinds []violationKind
+}
+
+var (
+	// failureKinds are the known issues 314 and 336, which return no wrong answer.
+	failureKinds = []violationKind{failedCall, failedFault}
+	// stallKinds adds 310 and 313.
+	stallKinds = append([]violationKind{wrongPosition, visibleMarker, splicedZeros}, failureKinds...)
+)
+
+var machines = map[string]machine{
+	"idle":      {knownKinds: failureKinds},
+	"busy":      {kernelmodel.StallPolicy{WakeupProbability: 0.01, MaxDuration: 100 * time.Millisecond}, append([]violationKind{wrongPosition}, failureKinds...)},
+	"preempted": {kernelmodel.StallPolicy{WakeupProbability: 0.01, StepProbability: 0.05, MaxDuration: 300 * time.Millisecond}, stallKinds},
+	"paused":    {kernelmodel.StallPolicy{WakeupProbability: 0.005, StepProbability: 0.005, MaxDuration: time.Second}, stallKinds},
+}
+
+func TestRandomRuns(t *testing.T) {
+	for _, workloadName := range slices.Sorted(maps.Keys(workloads)) {
+		for _, machineName := range slices.Sorted(maps.Keys(machines)) {
+			t.Run(workloadName+"/"+machineName, func(t *testing.T) { checkSeeds(t, workloads[workloadName], machines[machineName]) })
+		}
+	}
+}
+
+func checkSeeds(t *testing.T, load workload, machine machine) {
+	callCount, knownCounts := 0, map[violationKind]int{}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		sim := runSimulation(t, load, machine.stalls, seed)
+		callCount += sim.callCount
+		for _, found := range sim.violations {
+			if !slices.Contains(machine.knownKinds, found.kind) {
+				t.Errorf("seed %d: %s", seed, found.message)
+				break
+			}
+			knownCounts[found.kind]++
+		}
+		if t.Failed() && *isStoppingAtViolation {
+			return
+		}
+	}
+	t.Logf("%d calls, with these known violations: %v", callCount, knownCounts)
+}
+
+// The model would be worthless if it missed what a real kernel shows. A fix of one of these issues must remove its case.
+func TestKnownIssuesAreReproduced(t *testing.T) {
+	const maxSeed = 5000
+	for name, issue := range map[string]struct {
+		load    workload
+		machine string
+		kind    violationKind
+	}{
+		"313 marker": {workloads["stores"], "preempted", visibleMarker},
+		"313 zeros":  {workloads["truncations"], "paused", splicedZeros},
+		"332":        {workload{threads: openingThreads, isUntraceable: true}, "preempted", lostData},
+		"336":        {workloads["appends"], "preempted", failedFault},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(maxSeed) {
+				for _, found := range runSimulation(t, issue.load, machines[issue.machine].stalls, seed).violations {
+					if found.kind == issue.kind {
+						t.Logf("seed %d: %s", seed, found.message)
+						return
+					}
+				}
+			}
+			t.Errorf("no seed below %d has the violation %q", maxSeed, issue.kind)
+		})
+	}
+}

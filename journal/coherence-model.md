@@ -1,0 +1,45 @@
+# A model of the kernel for the size and the pages
+
+## Problem
+
+The protocol has a seeded simulation, and the mount had none. Its races were found by scripts on real mounts, one in tens of runs, and only where this machine's kernel can stall
+a thread: with `preempt=none`, that is at the end of a sleep. The fix of 346 caused a deadlock ([628](bug-628-change-in-root-blocks-size-lookup.md)) that no test noticed.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| A Spin model | Not built. It would check a description of 3,000 lines of Go, and the bugs were in the details of those. |
+| Rewrite the cache as one state machine first, and simulate that | Not built. The rewrite would have had no check but the scripts. |
+| **Run the real `kernelcache.Cache` on the virtual time of `testing/synctest`** | Built. It needed one interface for clocks, timers and `/proc` (`kernelcache/system.go`), and a mutex whose waiters block on a channel. |
+
+`coherence/kernelmodel` has the kernel's size, attribute version, link count, page locks and inode lock, and each system call as the steps of Linux 6.12. `coherence/mountsim` adds an owner with
+read and write leases, the order in which `fusefs` calls the cache, and a linearizability check. A run has 2 s of load and takes about 25 ms.
+
+It leaves out names, asynchronous I/O, lease expiry, the watchdog, `writeback` and the handlers themselves. The tests of `fusefs` remain the check of those, and of the model.
+
+**A seed does not fix a run entirely.** `synctest` fires timers of one instant in a random order, so the simulation gives each its own instant. Go's runtime still preempts a goroutine every 10 ms of real time.
+Two runs of 28 groups of 20 seeds differed in 10 groups.
+
+## What it found
+
+| Violation | Seeds | Cause | State |
+|---|---|---|---|
+| A store is lost, or zeros are saved | 2 of 600, with preemption | [332](bug-332-late-size-zeroes-page.md) | Fixed, except for untraceable threads |
+| `link` gives `ENOENT` | 5 of 600, no stall | [346](bug-346-link-misses-mapped-file.md) | The same |
+| The position under a lock is the marker | 64 of 200, no stall | [310](bug-310-size-marker.md) | 0 of 2,000 now |
+| A page is dirty without the write lease, after a fault of 250 ms and a recall of 1 s | 3 of 200, no stall | New. A recall waited for the end of a `fallocate` that had long ended, because the hold of appends had the lock that would have shown it. | Fixed: each request under the lock ends that wait. |
+| `splice` returns zeros past the end | 1 of 300, stalls below 100 ms | New. During a slow truncation, the mount recorded the size of lookups that the kernel ignored. A revocation then answered the READ requests above that size as empty. | Fixed. No lookup begins during a truncation, which also ends a loop of about 8,000 a second. |
+| `EINTR` or `SIGBUS` after `chmod`, with no stall | 1 of 200 | The thread's next append had the lock and waited for the READ, so nothing proved that the `chmod` had ended. | Narrowed: any sleep proves it if the size was unchanged. 336 stays open. |
+
+The first checker reported an early end of file in 10 of 200 runs. That was its own error: a call may miss an extension of its own mount until that has returned or another call has seen it.
+
+## What has no fix
+
+| Issue | The schedule | Why no reply prevents it |
+|---|---|---|
+| 313, the marker | `SEEK_END` or `stat` stalls between its check and its read of the size, beyond the lease. | Another mount may then extend the file. With any true size, `splice` finds a false end, and it reads the same variable. The mutant `no-marker` shows that with its first seed. |
+| 313, zeros | `splice` stalls between its page and the size, or both of the mount's lookups stall for 250 ms. | The kernel does not report who holds a page. The second way is an assumption of `refreshKernelSize`, and could be fixed by a further read of the size. |
+| 336 | A lookup has stored a size and waits for a page. Its READ needs the write lease, and the file grows before it gets that. | A success would be zeroed. A failure frees the page, but the faulting thread locks it again before the woken lookup does, and the third failure is `SIGBUS`. |
+
+These are arguments from traces, and no exhaustive search. `TestKnownIssuesAreReproduced` keeps each of them.
