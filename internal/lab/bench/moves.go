@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -68,7 +70,8 @@ type moveRun struct {
 }
 
 var (
-	manySmallFiles = treeLayout{fanouts: []int{10, 10, 10}, fileCount: 100_000, minSize: 256, maxSize: 16 * kibibyte}
+	manySmallFiles  = treeLayout{fanouts: []int{10, 10, 10}, fileCount: 100_000, minSize: 256, maxSize: 16 * kibibyte}
+	manyDirectories = treeLayout{fanouts: []int{20, 20, 10}, fileCount: 20_000, minSize: 256, maxSize: 16 * kibibyte}
 
 	moveCases = []moveCase{
 		{"move-tree", treeLayout{[]int{10, 3, 4}, 600, 256, 16 * kibibyte}, false, (*moveRun).moveTree, (*moveRun).checkMove},
@@ -78,6 +81,10 @@ var (
 		{"move-large", treeLayout{[]int{4}, 100, 8 * mebibyte, 48 * mebibyte}, true, (*moveRun).moveTree, (*moveRun).checkMove},
 		{"move-huge", treeLayout{nil, 1, 2048 * mebibyte, 2048 * mebibyte}, true, (*moveRun).moveTree, (*moveRun).checkMove},
 		{"read-huge", treeLayout{nil, 1, 2048 * mebibyte, 2048 * mebibyte}, true, (*moveRun).readSample, func(*moveRun) error { return nil }},
+		{"rm", manySmallFiles, false, (*moveRun).removeTree, (*moveRun).checkRemoval},
+		{"rm-tree", manyDirectories, false, (*moveRun).removeTree, (*moveRun).checkRemoval},
+		{"chmod", manySmallFiles, false, (*moveRun).changeMode, (*moveRun).checkMode},
+		{"chmod-tree", manyDirectories, false, (*moveRun).changeMode, (*moveRun).checkMode},
 	}
 )
 
@@ -191,6 +198,34 @@ func (r *moveRun) visitSample(visit func(file shotbench.File, buffer []byte) err
 func (r *moveRun) readSample() error {
 	return r.visitSample(func(file shotbench.File, buffer []byte) error {
 		_, err := file.Verify(r.root, buffer)
+		return err
+	})
+}
+
+func (r *moveRun) removeTree() error {
+	_, err := r.Program.RunCommand(r.ctx, "rm", "-r", r.root)
+	return err
+}
+
+func (r *moveRun) checkRemoval() error {
+	if _, err := os.Lstat(r.root); !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("lstat of the removed %q gave %v", r.root, err) //nolint:errorlint // It may be nil.
+	}
+	return nil
+}
+
+func (r *moveRun) changeMode() error {
+	_, err := r.Program.RunCommand(r.ctx, "chmod", "-R", "g+w", r.root)
+	return err
+}
+
+func (r *moveRun) checkMode() error {
+	const groupWriteBit = 0o020
+	return r.visitSample(func(file shotbench.File, _ []byte) error {
+		info, err := os.Lstat(file.GetPath(r.root))
+		if err == nil && info.Mode()&groupWriteBit == 0 {
+			err = fmt.Errorf("%q has the mode %v after chmod g+w", file.GetPath(r.root), info.Mode())
+		}
 		return err
 	})
 }

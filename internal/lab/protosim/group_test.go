@@ -77,6 +77,9 @@ func (group *group) publishCommands(index uint64) {
 		sim.checkOwners(group.shard, result.Fragments)
 		sim.counts["handoff"] += min(len(command.GetRelease().GetCandidates()), len(result.Fragments))
 		sim.countPaging(command, result.Fragments)
+		if changes := command.GetApplyChanges(); changes != nil {
+			sim.model.applyBatchedChanges(changes, result.AppliedChanges)
+		}
 		if draft := command.GetCreateDraft(); draft != nil {
 			sim.model.addDraft(draft, result.Created)
 		}

@@ -24,6 +24,8 @@ type model struct {
 	lastApplied map[mountSubject]*mutationRecord
 	// lostSiteCount counts the lost sites whose fragments the model no longer has.
 	lostSiteCount int
+	// inspected has what the senders of batched changes have seen.
+	inspected map[inspectedVersion]*pb.Inode
 	treeModel
 }
 
@@ -92,7 +94,7 @@ type mutationRecord struct {
 
 func newModel(sim *simulation) *model {
 	created := &model{sim: sim, fragments: map[uint64]*modelFragment{}, mutations: map[mutationID]*mutationRecord{}, lastApplied: map[mountSubject]*mutationRecord{}}
-	created.treeModel = newTreeModel()
+	created.treeModel, created.inspected = newTreeModel(), map[inspectedVersion]*pb.Inode{}
 	created.addFragment(fragment.RootID, syscall.S_IFDIR|syscall.S_ISVTX|0o777)
 	return created
 }

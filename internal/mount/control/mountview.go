@@ -109,8 +109,17 @@ func (view *mountView) checkWritable() error {
 
 // checkNoMountPoint returns EBUSY if the tree at path, which starts at the root of the file system, is or has a mount point.
 func (view *mountView) checkNoMountPoint(path string) error {
-	for _, mounted := range append([]string{view.root}, view.nestedPaths...) {
-		if strings.HasPrefix(mounted+"/", path+"/") {
+	return view.checkMountPoints(append([]string{view.root}, view.nestedPaths...), path+"/")
+}
+
+// checkNoNestedMountPoint is checkNoMountPoint that accepts the mount's own root.
+func (view *mountView) checkNoNestedMountPoint(path string) error {
+	return view.checkMountPoints(view.nestedPaths, strings.TrimSuffix(path, "/")+"/")
+}
+
+func (view *mountView) checkMountPoints(mountedPaths []string, prefix string) error {
+	for _, mounted := range mountedPaths {
+		if strings.HasPrefix(mounted+"/", prefix) {
 			return fmt.Errorf("%q is a mount point: %w", view.getOuterPath(mounted), syscall.EBUSY)
 		}
 	}

@@ -46,3 +46,6 @@ const (
 	// MountTimeout is how long a silent mount keeps unlinked fragments from being deleted.
 	MountTimeout = 90 * time.Second
 )
+
+// MaxBatchedChangeCount is the length of the longest pb.ChangeBatch.
+const MaxBatchedChangeCount = 512

@@ -193,6 +193,8 @@ func (leader *Leader) serveTreeRequest(request *pb.Message, tree *pb.TreeRequest
 		return leader.locator.serveRouted(request, leader.sealer.serveFreeze, leader.locator.relayToOwner)
 	case *pb.TreeRequest_Capture:
 		return leader.capturer.serveCapture(request, kind.Capture)
+	case *pb.TreeRequest_ChangeBatch:
+		return leader.locator.serveRouted(request, leader.executor.serveChangeBatch, leader.locator.relayToOwner)
 	case *pb.TreeRequest_Thaw:
 		return leader.locator.serveRouted(request, leader.drafts.serveThaw, leader.locator.relayToOwner)
 	case *pb.TreeRequest_QueryDraft:

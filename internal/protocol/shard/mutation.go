@@ -84,7 +84,10 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 	if create := mutation.GetCreate(); create.GetFile() != 0 {
 		run.timeNs = create.TimeNs
 	}
-	thaw := server.placer.recallBeforePull(request.Fragment, mutation)
+	thaw := func() {}
+	if !mutation.IsTreeChange {
+		thaw = server.placer.recallBeforePull(request.Fragment, mutation)
+	}
 	result, failure := server.executeMutation(run, mutation)
 	thaw()
 	if failure != nil {
@@ -96,7 +99,9 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 		server.locks.removeLockTickets(request.Fragment, lock)
 	}
 	server.compactor.recordContentChange(run.operations, result)
-	server.placer.followWrite(request.Fragment, mutation, result)
+	if !mutation.IsTreeChange {
+		server.placer.followWrite(request.Fragment, mutation, result)
+	}
 	server.pinGrantor.waitForPinRenewals(run, result)
 	server.waitForLeaderLease()
 	return server.makeMutationReply(request, run, result)

@@ -28,6 +28,8 @@ type Result struct {
 	Fragments []uint64
 	// ChangedEntries has one element for each increment of a directory's data_version. A removed entry has no child.
 	ChangedEntries []*pb.ChildLink
+	// AppliedChanges has the indices of the changes that an ApplyChanges has not skipped.
+	AppliedChanges []uint32
 	// Parents has the directory of each link of the installed fragments.
 	Parents []uint64
 	// Unreferenced lists extents that their site may no longer need.
@@ -80,6 +82,8 @@ func ApplyInProgram(latest format.Version, site, shard uint32, store kv.Store, i
 		result = state.applyRelease(kind.Release)
 	case *pb.Command_Install:
 		result = state.applyInstall(kind.Install)
+	case *pb.Command_ApplyChanges:
+		result = state.applyChanges(kind.ApplyChanges)
 	case *pb.Command_SetMoveOrders:
 		result = state.setMoveOrders(kind.SetMoveOrders)
 	case *pb.Command_StoreEntries:

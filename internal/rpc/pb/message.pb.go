@@ -1982,6 +1982,8 @@ type Mutation struct {
 	KeptElsewhere []*LeaseSerial `protobuf:"bytes,13,rep,name=kept_elsewhere,json=keptElsewhere,proto3" json:"kept_elsewhere,omitempty"`
 	// released lists leases of Grant.path_serial and Grant.name_serial that the sender has discarded.
 	Released []*LeaseSerial `protobuf:"bytes,70,rep,name=released,proto3" json:"released,omitempty"`
+	// is_tree_change marks a part of a recursive command, which counts nothing towards a move.
+	IsTreeChange bool `protobuf:"varint,120,opt,name=is_tree_change,json=isTreeChange,proto3" json:"is_tree_change,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Mutation_Create
@@ -2086,6 +2088,13 @@ func (x *Mutation) GetReleased() []*LeaseSerial {
 		return x.Released
 	}
 	return nil
+}
+
+func (x *Mutation) GetIsTreeChange() bool {
+	if x != nil {
+		return x.IsTreeChange
+	}
+	return false
 }
 
 func (x *Mutation) GetKind() isMutation_Kind {
@@ -2724,6 +2733,7 @@ type TreeRequest struct {
 	//	*TreeRequest_ListWriters
 	//	*TreeRequest_AdvanceCopies
 	//	*TreeRequest_Capture
+	//	*TreeRequest_ChangeBatch
 	//	*TreeRequest_QueryDraft
 	//	*TreeRequest_Detach
 	//	*TreeRequest_DropReferences
@@ -2845,6 +2855,15 @@ func (x *TreeRequest) GetCapture() *CaptureTree {
 	return nil
 }
 
+func (x *TreeRequest) GetChangeBatch() *ChangeBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeRequest_ChangeBatch); ok {
+			return x.ChangeBatch
+		}
+	}
+	return nil
+}
+
 func (x *TreeRequest) GetQueryDraft() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*TreeRequest_QueryDraft); ok {
@@ -2944,6 +2963,10 @@ type TreeRequest_Capture struct {
 	Capture *CaptureTree `protobuf:"bytes,8,opt,name=capture,proto3,oneof"`
 }
 
+type TreeRequest_ChangeBatch struct {
+	ChangeBatch *ChangeBatch `protobuf:"bytes,120,opt,name=change_batch,json=changeBatch,proto3,oneof"`
+}
+
 type TreeRequest_QueryDraft struct {
 	// Only shards send these.
 	// query_draft gives CODE_BUSY while the draft Message.fragment can still be published.
@@ -2981,6 +3004,8 @@ func (*TreeRequest_ListWriters) isTreeRequest_Kind() {}
 func (*TreeRequest_AdvanceCopies) isTreeRequest_Kind() {}
 
 func (*TreeRequest_Capture) isTreeRequest_Kind() {}
+
+func (*TreeRequest_ChangeBatch) isTreeRequest_Kind() {}
 
 func (*TreeRequest_QueryDraft) isTreeRequest_Kind() {}
 
@@ -5460,7 +5485,7 @@ const file_message_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12!\n" +
 	"\fdata_version\x18\x02 \x01(\x04R\vdataVersion\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\rR\x06length\"\xe8\x04\n" +
+	"\x06length\x18\x04 \x01(\rR\x06length\"\x8e\x05\n" +
 	"\bMutation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -5470,7 +5495,8 @@ const file_message_proto_rawDesc = "" +
 	"\x04kept\x18\x06 \x03(\v2\x13.roamfs.LeaseSerialR\x04kept\x12/\n" +
 	"\tabandoned\x18\a \x01(\v2\x11.roamfs.AbandonedR\tabandoned\x12:\n" +
 	"\x0ekept_elsewhere\x18\r \x03(\v2\x13.roamfs.LeaseSerialR\rkeptElsewhere\x12/\n" +
-	"\breleased\x18F \x03(\v2\x13.roamfs.LeaseSerialR\breleased\x12(\n" +
+	"\breleased\x18F \x03(\v2\x13.roamfs.LeaseSerialR\breleased\x12$\n" +
+	"\x0eis_tree_change\x18x \x01(\bR\fisTreeChange\x12(\n" +
 	"\x06create\x18\b \x01(\v2\x0e.roamfs.CreateH\x00R\x06create\x12\"\n" +
 	"\x04link\x18\t \x01(\v2\f.roamfs.LinkH\x00R\x04link\x12(\n" +
 	"\x06remove\x18\n" +
@@ -5527,7 +5553,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1a\n" +
 	"\breplaced\x18\x03 \x01(\x06R\breplaced\x12\x14\n" +
 	"\x05draft\x18\x04 \x01(\x06R\x05draft\x12 \n" +
-	"\x04seal\x18\x05 \x01(\v2\f.roamfs.SealR\x04seal\"\x97\x05\n" +
+	"\x04seal\x18\x05 \x01(\v2\f.roamfs.SealR\x04seal\"\xd1\x05\n" +
 	"\vTreeRequest\x125\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x122\n" +
 	"\fcreate_draft\x18\x02 \x01(\v2\r.roamfs.InodeH\x00R\vcreateDraft\x12,\n" +
@@ -5536,7 +5562,8 @@ const file_message_proto_rawDesc = "" +
 	"\x0eadd_references\x18\x05 \x01(\v2\x15.roamfs.AddReferencesH\x00R\raddReferences\x12#\n" +
 	"\flist_writers\x18\x06 \x01(\bH\x00R\vlistWriters\x12'\n" +
 	"\x0eadvance_copies\x18\a \x01(\bH\x00R\radvanceCopies\x12/\n" +
-	"\acapture\x18\b \x01(\v2\x13.roamfs.CaptureTreeH\x00R\acapture\x12!\n" +
+	"\acapture\x18\b \x01(\v2\x13.roamfs.CaptureTreeH\x00R\acapture\x128\n" +
+	"\fchange_batch\x18x \x01(\v2\x13.roamfs.ChangeBatchH\x00R\vchangeBatch\x12!\n" +
 	"\vquery_draft\x18\x10 \x01(\bH\x00R\n" +
 	"queryDraft\x120\n" +
 	"\x06detach\x18\x11 \x01(\v2\x16.roamfs.DetachChildrenH\x00R\x06detach\x12)\n" +
@@ -5834,11 +5861,12 @@ var file_message_proto_goTypes = []any{
 	(*FreezeTree)(nil),       // 73: roamfs.FreezeTree
 	(*AddReferences)(nil),    // 74: roamfs.AddReferences
 	(*CaptureTree)(nil),      // 75: roamfs.CaptureTree
-	(*DetachChildren)(nil),   // 76: roamfs.DetachChildren
-	(*Lock)(nil),             // 77: roamfs.Lock
-	(*Extent)(nil),           // 78: roamfs.Extent
-	(*TransactionID)(nil),    // 79: roamfs.TransactionID
-	(*ParentLink)(nil),       // 80: roamfs.ParentLink
+	(*ChangeBatch)(nil),      // 76: roamfs.ChangeBatch
+	(*DetachChildren)(nil),   // 77: roamfs.DetachChildren
+	(*Lock)(nil),             // 78: roamfs.Lock
+	(*Extent)(nil),           // 79: roamfs.Extent
+	(*TransactionID)(nil),    // 80: roamfs.TransactionID
+	(*ParentLink)(nil),       // 81: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	4,   // 0: roamfs.Message.from:type_name -> roamfs.Address
@@ -5920,43 +5948,44 @@ var file_message_proto_depIdxs = []int32{
 	73,  // 76: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
 	74,  // 77: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
 	75,  // 78: roamfs.TreeRequest.capture:type_name -> roamfs.CaptureTree
-	76,  // 79: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	66,  // 80: roamfs.Link.entry:type_name -> roamfs.Entry
-	66,  // 81: roamfs.Remove.entry:type_name -> roamfs.Entry
-	66,  // 82: roamfs.Rename.source:type_name -> roamfs.Entry
-	66,  // 83: roamfs.Rename.target:type_name -> roamfs.Entry
-	28,  // 84: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	26,  // 85: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
-	28,  // 86: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
-	30,  // 87: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	23,  // 88: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 89: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 90: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	77,  // 91: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	69,  // 92: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	77,  // 93: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	2,   // 94: roamfs.Inspect.descent:type_name -> roamfs.Descent
-	40,  // 95: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	78,  // 96: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	14,  // 97: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	13,  // 98: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	79,  // 99: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	41,  // 100: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	69,  // 101: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	23,  // 102: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	79,  // 103: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	40,  // 104: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	46,  // 105: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
-	47,  // 106: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
-	66,  // 107: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
-	50,  // 108: roamfs.Transfer.rows:type_name -> roamfs.Row
-	80,  // 109: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	66,  // 110: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	111, // [111:111] is the sub-list for method output_type
-	111, // [111:111] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	76,  // 79: roamfs.TreeRequest.change_batch:type_name -> roamfs.ChangeBatch
+	77,  // 80: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	66,  // 81: roamfs.Link.entry:type_name -> roamfs.Entry
+	66,  // 82: roamfs.Remove.entry:type_name -> roamfs.Entry
+	66,  // 83: roamfs.Rename.source:type_name -> roamfs.Entry
+	66,  // 84: roamfs.Rename.target:type_name -> roamfs.Entry
+	28,  // 85: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	26,  // 86: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
+	28,  // 87: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
+	30,  // 88: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	23,  // 89: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 90: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 91: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	78,  // 92: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	69,  // 93: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	78,  // 94: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	2,   // 95: roamfs.Inspect.descent:type_name -> roamfs.Descent
+	40,  // 96: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	79,  // 97: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	14,  // 98: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	13,  // 99: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	80,  // 100: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	41,  // 101: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	69,  // 102: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	23,  // 103: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	80,  // 104: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	40,  // 105: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	46,  // 106: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
+	47,  // 107: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
+	66,  // 108: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
+	50,  // 109: roamfs.Transfer.rows:type_name -> roamfs.Row
+	81,  // 110: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	66,  // 111: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	112, // [112:112] is the sub-list for method output_type
+	112, // [112:112] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -6021,6 +6050,7 @@ func file_message_proto_init() {
 		(*TreeRequest_ListWriters)(nil),
 		(*TreeRequest_AdvanceCopies)(nil),
 		(*TreeRequest_Capture)(nil),
+		(*TreeRequest_ChangeBatch)(nil),
 		(*TreeRequest_QueryDraft)(nil),
 		(*TreeRequest_Detach)(nil),
 		(*TreeRequest_DropReferences)(nil),

@@ -850,6 +850,152 @@ func (x *DetachChildren) GetChildren() []uint64 {
 	return nil
 }
 
+// ChangeBatch has independent changes of fragments in one shard. The owner of Message.fragment applies those that it can at once.
+type ChangeBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*BatchedChange       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeBatch) Reset() {
+	*x = ChangeBatch{}
+	mi := &file_seal_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeBatch) ProtoMessage() {}
+
+func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_seal_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
+func (*ChangeBatch) Descriptor() ([]byte, []int) {
+	return file_seal_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ChangeBatch) GetChanges() []*BatchedChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type BatchedChange struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Fragment uint64                 `protobuf:"fixed64,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	// The change is skipped unless the fragment has this version.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*BatchedChange_Removed
+	//	*BatchedChange_SetAttributes
+	Kind          isBatchedChange_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchedChange) Reset() {
+	*x = BatchedChange{}
+	mi := &file_seal_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchedChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchedChange) ProtoMessage() {}
+
+func (x *BatchedChange) ProtoReflect() protoreflect.Message {
+	mi := &file_seal_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchedChange.ProtoReflect.Descriptor instead.
+func (*BatchedChange) Descriptor() ([]byte, []int) {
+	return file_seal_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *BatchedChange) GetFragment() uint64 {
+	if x != nil {
+		return x.Fragment
+	}
+	return 0
+}
+
+func (x *BatchedChange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *BatchedChange) GetKind() isBatchedChange_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *BatchedChange) GetRemoved() *ParentLink {
+	if x != nil {
+		if x, ok := x.Kind.(*BatchedChange_Removed); ok {
+			return x.Removed
+		}
+	}
+	return nil
+}
+
+func (x *BatchedChange) GetSetAttributes() *SetAttributes {
+	if x != nil {
+		if x, ok := x.Kind.(*BatchedChange_SetAttributes); ok {
+			return x.SetAttributes
+		}
+	}
+	return nil
+}
+
+type isBatchedChange_Kind interface {
+	isBatchedChange_Kind()
+}
+
+type BatchedChange_Removed struct {
+	// removed is a name of a file.
+	Removed *ParentLink `protobuf:"bytes,3,opt,name=removed,proto3,oneof"`
+}
+
+type BatchedChange_SetAttributes struct {
+	// set_attributes has no size.
+	SetAttributes *SetAttributes `protobuf:"bytes,4,opt,name=set_attributes,json=setAttributes,proto3,oneof"`
+}
+
+func (*BatchedChange_Removed) isBatchedChange_Kind() {}
+
+func (*BatchedChange_SetAttributes) isBatchedChange_Kind() {}
+
 type TreeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// refused is a fragment that FreezeTree cannot freeze, for the reason errno.
@@ -858,15 +1004,17 @@ type TreeReply struct {
 	// is_sealed answers TreeRequest.query_draft.
 	IsSealed bool `protobuf:"varint,3,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	// pending_bytes is what copies still lack.
-	PendingBytes  uint64        `protobuf:"varint,4,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
-	Capture       *CaptureReply `protobuf:"bytes,5,opt,name=capture,proto3" json:"capture,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PendingBytes uint64        `protobuf:"varint,4,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
+	Capture      *CaptureReply `protobuf:"bytes,5,opt,name=capture,proto3" json:"capture,omitempty"`
+	// applied_changes has the indices of those changes of a ChangeBatch that this copy of the request has applied.
+	AppliedChanges []uint32 `protobuf:"varint,120,rep,packed,name=applied_changes,json=appliedChanges,proto3" json:"applied_changes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TreeReply) Reset() {
 	*x = TreeReply{}
-	mi := &file_seal_proto_msgTypes[13]
+	mi := &file_seal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1026,7 @@ func (x *TreeReply) String() string {
 func (*TreeReply) ProtoMessage() {}
 
 func (x *TreeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_seal_proto_msgTypes[13]
+	mi := &file_seal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1039,7 @@ func (x *TreeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeReply.ProtoReflect.Descriptor instead.
 func (*TreeReply) Descriptor() ([]byte, []int) {
-	return file_seal_proto_rawDescGZIP(), []int{13}
+	return file_seal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TreeReply) GetRefused() uint64 {
@@ -925,6 +1073,13 @@ func (x *TreeReply) GetPendingBytes() uint64 {
 func (x *TreeReply) GetCapture() *CaptureReply {
 	if x != nil {
 		return x.Capture
+	}
+	return nil
+}
+
+func (x *TreeReply) GetAppliedChanges() []uint32 {
+	if x != nil {
+		return x.AppliedChanges
 	}
 	return nil
 }
@@ -993,13 +1148,22 @@ const file_seal_proto_rawDesc = "" +
 	"isDeferred\"J\n" +
 	"\x0eDetachChildren\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1a\n" +
-	"\bchildren\x18\x02 \x03(\x06R\bchildren\"\xad\x01\n" +
+	"\bchildren\x18\x02 \x03(\x06R\bchildren\">\n" +
+	"\vChangeBatch\x12/\n" +
+	"\achanges\x18\x01 \x03(\v2\x15.roamfs.BatchedChangeR\achanges\"\xbd\x01\n" +
+	"\rBatchedChange\x12\x1a\n" +
+	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
+	"\aremoved\x18\x03 \x01(\v2\x12.roamfs.ParentLinkH\x00R\aremoved\x12>\n" +
+	"\x0eset_attributes\x18\x04 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributesB\x06\n" +
+	"\x04kind\"\xd6\x01\n" +
 	"\tTreeReply\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\x06R\arefused\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x1b\n" +
 	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\x12#\n" +
 	"\rpending_bytes\x18\x04 \x01(\x04R\fpendingBytes\x12.\n" +
-	"\acapture\x18\x05 \x01(\v2\x14.roamfs.CaptureReplyR\acaptureB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	"\acapture\x18\x05 \x01(\v2\x14.roamfs.CaptureReplyR\acapture\x12'\n" +
+	"\x0fapplied_changes\x18x \x03(\rR\x0eappliedChangesB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_seal_proto_rawDescOnce sync.Once
@@ -1013,7 +1177,7 @@ func file_seal_proto_rawDescGZIP() []byte {
 	return file_seal_proto_rawDescData
 }
 
-var file_seal_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_seal_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_seal_proto_goTypes = []any{
 	(*Manifest)(nil),       // 0: roamfs.Manifest
 	(*ManifestChange)(nil), // 1: roamfs.ManifestChange
@@ -1028,30 +1192,37 @@ var file_seal_proto_goTypes = []any{
 	(*CaptureRefusal)(nil), // 10: roamfs.CaptureRefusal
 	(*AddReferences)(nil),  // 11: roamfs.AddReferences
 	(*DetachChildren)(nil), // 12: roamfs.DetachChildren
-	(*TreeReply)(nil),      // 13: roamfs.TreeReply
-	(*Inode)(nil),          // 14: roamfs.Inode
-	(*Entry)(nil),          // 15: roamfs.Entry
-	(*Slice)(nil),          // 16: roamfs.Slice
-	(*Extent)(nil),         // 17: roamfs.Extent
+	(*ChangeBatch)(nil),    // 13: roamfs.ChangeBatch
+	(*BatchedChange)(nil),  // 14: roamfs.BatchedChange
+	(*TreeReply)(nil),      // 15: roamfs.TreeReply
+	(*Inode)(nil),          // 16: roamfs.Inode
+	(*Entry)(nil),          // 17: roamfs.Entry
+	(*Slice)(nil),          // 18: roamfs.Slice
+	(*Extent)(nil),         // 19: roamfs.Extent
+	(*ParentLink)(nil),     // 20: roamfs.ParentLink
+	(*SetAttributes)(nil),  // 21: roamfs.SetAttributes
 }
 var file_seal_proto_depIdxs = []int32{
 	1,  // 0: roamfs.Manifest.changes:type_name -> roamfs.ManifestChange
-	14, // 1: roamfs.SealedNode.inode:type_name -> roamfs.Inode
-	15, // 2: roamfs.SealedNode.entries:type_name -> roamfs.Entry
-	16, // 3: roamfs.SealedNode.packed_content:type_name -> roamfs.Slice
-	17, // 4: roamfs.Reference.extent:type_name -> roamfs.Extent
+	16, // 1: roamfs.SealedNode.inode:type_name -> roamfs.Inode
+	17, // 2: roamfs.SealedNode.entries:type_name -> roamfs.Entry
+	18, // 3: roamfs.SealedNode.packed_content:type_name -> roamfs.Slice
+	19, // 4: roamfs.Reference.extent:type_name -> roamfs.Extent
 	5,  // 5: roamfs.FreezeTree.targets:type_name -> roamfs.FreezeTarget
 	7,  // 6: roamfs.CaptureTree.targets:type_name -> roamfs.CaptureTarget
 	8,  // 7: roamfs.CaptureTree.watch:type_name -> roamfs.CaptureWatch
 	8,  // 8: roamfs.CaptureReply.watch:type_name -> roamfs.CaptureWatch
 	10, // 9: roamfs.CaptureReply.refusals:type_name -> roamfs.CaptureRefusal
 	3,  // 10: roamfs.AddReferences.references:type_name -> roamfs.Reference
-	9,  // 11: roamfs.TreeReply.capture:type_name -> roamfs.CaptureReply
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 11: roamfs.ChangeBatch.changes:type_name -> roamfs.BatchedChange
+	20, // 12: roamfs.BatchedChange.removed:type_name -> roamfs.ParentLink
+	21, // 13: roamfs.BatchedChange.set_attributes:type_name -> roamfs.SetAttributes
+	9,  // 14: roamfs.TreeReply.capture:type_name -> roamfs.CaptureReply
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_seal_proto_init() }
@@ -1060,13 +1231,17 @@ func file_seal_proto_init() {
 		return
 	}
 	file_fragment_proto_init()
+	file_seal_proto_msgTypes[14].OneofWrappers = []any{
+		(*BatchedChange_Removed)(nil),
+		(*BatchedChange_SetAttributes)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seal_proto_rawDesc), len(file_seal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,6 +56,7 @@ type Command struct {
 	//	*Command_DiscardEntryCopy
 	//	*Command_DropLoanBackups
 	//	*Command_SetMoveOrders
+	//	*Command_ApplyChanges
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -337,6 +338,15 @@ func (x *Command) GetSetMoveOrders() *SetMoveOrders {
 	return nil
 }
 
+func (x *Command) GetApplyChanges() *ApplyChanges {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ApplyChanges); ok {
+			return x.ApplyChanges
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -442,6 +452,10 @@ type Command_SetMoveOrders struct {
 	SetMoveOrders *SetMoveOrders `protobuf:"bytes,122,opt,name=set_move_orders,json=setMoveOrders,proto3,oneof"`
 }
 
+type Command_ApplyChanges struct {
+	ApplyChanges *ApplyChanges `protobuf:"bytes,123,opt,name=apply_changes,json=applyChanges,proto3,oneof"`
+}
+
 func (*Command_CreateRoot) isCommand_Kind() {}
 
 func (*Command_Execute) isCommand_Kind() {}
@@ -491,6 +505,8 @@ func (*Command_DiscardEntryCopy) isCommand_Kind() {}
 func (*Command_DropLoanBackups) isCommand_Kind() {}
 
 func (*Command_SetMoveOrders) isCommand_Kind() {}
+
+func (*Command_ApplyChanges) isCommand_Kind() {}
 
 // DropLoanBackups deletes the rows that a lender has kept of each loan, unless it has lent the fragment again.
 type DropLoanBackups struct {
@@ -591,6 +607,67 @@ func (x *SetMoveOrders) GetOrder() *MoveOrder {
 	return nil
 }
 
+// ApplyChanges has the changes of a ChangeBatch whose leases have ended.
+type ApplyChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Credentials   *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	TimeNs        int64                  `protobuf:"fixed64,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	Changes       []*BatchedChange       `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyChanges) Reset() {
+	*x = ApplyChanges{}
+	mi := &file_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyChanges) ProtoMessage() {}
+
+func (x *ApplyChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyChanges.ProtoReflect.Descriptor instead.
+func (*ApplyChanges) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ApplyChanges) GetCredentials() *Credentials {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+func (x *ApplyChanges) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *ApplyChanges) GetChanges() []*BatchedChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 type CreateDraft struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Origin *Origin                `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -605,7 +682,7 @@ type CreateDraft struct {
 
 func (x *CreateDraft) Reset() {
 	*x = CreateDraft{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +694,7 @@ func (x *CreateDraft) String() string {
 func (*CreateDraft) ProtoMessage() {}
 
 func (x *CreateDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +707,7 @@ func (x *CreateDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDraft.ProtoReflect.Descriptor instead.
 func (*CreateDraft) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateDraft) GetOrigin() *Origin {
@@ -674,7 +751,7 @@ type FreezeFragments struct {
 
 func (x *FreezeFragments) Reset() {
 	*x = FreezeFragments{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +763,7 @@ func (x *FreezeFragments) String() string {
 func (*FreezeFragments) ProtoMessage() {}
 
 func (x *FreezeFragments) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +776,7 @@ func (x *FreezeFragments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeFragments.ProtoReflect.Descriptor instead.
 func (*FreezeFragments) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FreezeFragments) GetRequest() *FreezeTree {
@@ -735,7 +812,7 @@ type ThawFragments struct {
 
 func (x *ThawFragments) Reset() {
 	*x = ThawFragments{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +824,7 @@ func (x *ThawFragments) String() string {
 func (*ThawFragments) ProtoMessage() {}
 
 func (x *ThawFragments) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +837,7 @@ func (x *ThawFragments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThawFragments.ProtoReflect.Descriptor instead.
 func (*ThawFragments) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ThawFragments) GetDraft() uint64 {
@@ -799,7 +876,7 @@ type ChangeReferences struct {
 
 func (x *ChangeReferences) Reset() {
 	*x = ChangeReferences{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +888,7 @@ func (x *ChangeReferences) String() string {
 func (*ChangeReferences) ProtoMessage() {}
 
 func (x *ChangeReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +901,7 @@ func (x *ChangeReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReferences.ProtoReflect.Descriptor instead.
 func (*ChangeReferences) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeReferences) GetAdded() []*Reference {
@@ -864,7 +941,7 @@ type FragmentList struct {
 
 func (x *FragmentList) Reset() {
 	*x = FragmentList{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +953,7 @@ func (x *FragmentList) String() string {
 func (*FragmentList) ProtoMessage() {}
 
 func (x *FragmentList) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +966,7 @@ func (x *FragmentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentList.ProtoReflect.Descriptor instead.
 func (*FragmentList) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FragmentList) GetFragments() []uint64 {
@@ -910,7 +987,7 @@ type ClearPinRequests struct {
 
 func (x *ClearPinRequests) Reset() {
 	*x = ClearPinRequests{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +999,7 @@ func (x *ClearPinRequests) String() string {
 func (*ClearPinRequests) ProtoMessage() {}
 
 func (x *ClearPinRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1012,7 @@ func (x *ClearPinRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearPinRequests.ProtoReflect.Descriptor instead.
 func (*ClearPinRequests) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClearPinRequests) GetDirectories() []uint64 {
@@ -961,7 +1038,7 @@ type CreateRoot struct {
 
 func (x *CreateRoot) Reset() {
 	*x = CreateRoot{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1050,7 @@ func (x *CreateRoot) String() string {
 func (*CreateRoot) ProtoMessage() {}
 
 func (x *CreateRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1063,7 @@ func (x *CreateRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRoot.ProtoReflect.Descriptor instead.
 func (*CreateRoot) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateRoot) GetTimeNs() int64 {
@@ -1017,7 +1094,7 @@ type Execute struct {
 
 func (x *Execute) Reset() {
 	*x = Execute{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1106,7 @@ func (x *Execute) String() string {
 func (*Execute) ProtoMessage() {}
 
 func (x *Execute) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1119,7 @@ func (x *Execute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Execute.ProtoReflect.Descriptor instead.
 func (*Execute) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Execute) GetOrigin() *Origin {
@@ -1104,7 +1181,7 @@ type SlicePage struct {
 
 func (x *SlicePage) Reset() {
 	*x = SlicePage{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1193,7 @@ func (x *SlicePage) String() string {
 func (*SlicePage) ProtoMessage() {}
 
 func (x *SlicePage) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1206,7 @@ func (x *SlicePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicePage.ProtoReflect.Descriptor instead.
 func (*SlicePage) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SlicePage) GetSlices() []*Slice {
@@ -1150,7 +1227,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1239,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1252,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Intent) GetPrepare() *Prepare {
@@ -1201,7 +1278,7 @@ type IntentList struct {
 
 func (x *IntentList) Reset() {
 	*x = IntentList{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1290,7 @@ func (x *IntentList) String() string {
 func (*IntentList) ProtoMessage() {}
 
 func (x *IntentList) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1303,7 @@ func (x *IntentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentList.ProtoReflect.Descriptor instead.
 func (*IntentList) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IntentList) GetIntents() []*Intent {
@@ -1253,7 +1330,7 @@ type MountHistory struct {
 
 func (x *MountHistory) Reset() {
 	*x = MountHistory{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1342,7 @@ func (x *MountHistory) String() string {
 func (*MountHistory) ProtoMessage() {}
 
 func (x *MountHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1355,7 @@ func (x *MountHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountHistory.ProtoReflect.Descriptor instead.
 func (*MountHistory) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MountHistory) GetFloor() uint64 {
@@ -1330,7 +1407,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1419,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1432,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetSequence() uint64 {
@@ -1405,7 +1482,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1494,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1507,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Release) GetDestinationSite() uint32 {
@@ -1477,7 +1554,7 @@ type ReleaseCandidate struct {
 
 func (x *ReleaseCandidate) Reset() {
 	*x = ReleaseCandidate{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1566,7 @@ func (x *ReleaseCandidate) String() string {
 func (*ReleaseCandidate) ProtoMessage() {}
 
 func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1579,7 @@ func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCandidate.ProtoReflect.Descriptor instead.
 func (*ReleaseCandidate) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseCandidate) GetFragment() uint64 {
@@ -1586,7 +1663,7 @@ type EntryDelta struct {
 
 func (x *EntryDelta) Reset() {
 	*x = EntryDelta{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1675,7 @@ func (x *EntryDelta) String() string {
 func (*EntryDelta) ProtoMessage() {}
 
 func (x *EntryDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1688,7 @@ func (x *EntryDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDelta.ProtoReflect.Descriptor instead.
 func (*EntryDelta) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EntryDelta) GetDataVersion() uint64 {
@@ -1640,7 +1717,7 @@ type Install struct {
 
 func (x *Install) Reset() {
 	*x = Install{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1729,7 @@ func (x *Install) String() string {
 func (*Install) ProtoMessage() {}
 
 func (x *Install) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1742,7 @@ func (x *Install) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Install.ProtoReflect.Descriptor instead.
 func (*Install) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Install) GetSourceSite() uint32 {
@@ -1699,7 +1776,7 @@ type TrimOutbox struct {
 
 func (x *TrimOutbox) Reset() {
 	*x = TrimOutbox{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1788,7 @@ func (x *TrimOutbox) String() string {
 func (*TrimOutbox) ProtoMessage() {}
 
 func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1801,7 @@ func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimOutbox.ProtoReflect.Descriptor instead.
 func (*TrimOutbox) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TrimOutbox) GetDestinationSite() uint32 {
@@ -1753,7 +1830,7 @@ type UpdatePointers struct {
 
 func (x *UpdatePointers) Reset() {
 	*x = UpdatePointers{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1842,7 @@ func (x *UpdatePointers) String() string {
 func (*UpdatePointers) ProtoMessage() {}
 
 func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1855,7 @@ func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePointers.ProtoReflect.Descriptor instead.
 func (*UpdatePointers) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdatePointers) GetPeerSite() uint32 {
@@ -1821,7 +1898,7 @@ type ChangeHolderRegistry struct {
 
 func (x *ChangeHolderRegistry) Reset() {
 	*x = ChangeHolderRegistry{}
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1910,7 @@ func (x *ChangeHolderRegistry) String() string {
 func (*ChangeHolderRegistry) ProtoMessage() {}
 
 func (x *ChangeHolderRegistry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1923,7 @@ func (x *ChangeHolderRegistry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeHolderRegistry.ProtoReflect.Descriptor instead.
 func (*ChangeHolderRegistry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{22}
+	return file_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeHolderRegistry) GetSite() uint32 {
@@ -1903,7 +1980,7 @@ type SummarizeLeases struct {
 
 func (x *SummarizeLeases) Reset() {
 	*x = SummarizeLeases{}
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1992,7 @@ func (x *SummarizeLeases) String() string {
 func (*SummarizeLeases) ProtoMessage() {}
 
 func (x *SummarizeLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2005,7 @@ func (x *SummarizeLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizeLeases.ProtoReflect.Descriptor instead.
 func (*SummarizeLeases) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{23}
+	return file_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SummarizeLeases) GetEndsEarlier() bool {
@@ -1957,7 +2034,7 @@ type LeaseSummary struct {
 
 func (x *LeaseSummary) Reset() {
 	*x = LeaseSummary{}
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2046,7 @@ func (x *LeaseSummary) String() string {
 func (*LeaseSummary) ProtoMessage() {}
 
 func (x *LeaseSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2059,7 @@ func (x *LeaseSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseSummary.ProtoReflect.Descriptor instead.
 func (*LeaseSummary) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{24}
+	return file_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaseSummary) GetMount() uint64 {
@@ -2015,7 +2092,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2104,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2117,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{25}
+	return file_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Pin) GetInode() *Inode {
@@ -2069,7 +2146,7 @@ var File_state_proto protoreflect.FileDescriptor
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\x1a\x11transaction.proto\"\xb3\f\n" +
+	"seal.proto\x1a\x11transaction.proto\"\xf0\f\n" +
 	"\aCommand\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x121\n" +
 	"\x14writer_latest_format\x18\xc9\x01 \x01(\rR\x12writerLatestFormat\x125\n" +
@@ -2101,13 +2178,18 @@ const file_state_proto_rawDesc = "" +
 	"\rstore_entries\x18x \x01(\v2\x12.roamfs.EntryBatchH\x00R\fstoreEntries\x12A\n" +
 	"\x12discard_entry_copy\x18y \x01(\v2\x11.roamfs.EntryCopyH\x00R\x10discardEntryCopy\x12E\n" +
 	"\x11drop_loan_backups\x187 \x01(\v2\x17.roamfs.DropLoanBackupsH\x00R\x0fdropLoanBackups\x12?\n" +
-	"\x0fset_move_orders\x18z \x01(\v2\x15.roamfs.SetMoveOrdersH\x00R\rsetMoveOrdersB\x06\n" +
+	"\x0fset_move_orders\x18z \x01(\v2\x15.roamfs.SetMoveOrdersH\x00R\rsetMoveOrders\x12;\n" +
+	"\rapply_changes\x18{ \x01(\v2\x14.roamfs.ApplyChangesH\x00R\fapplyChangesB\x06\n" +
 	"\x04kind\"8\n" +
 	"\x0fDropLoanBackups\x12%\n" +
 	"\x05loans\x18\x01 \x03(\v2\x0f.roamfs.PointerR\x05loans\"V\n" +
 	"\rSetMoveOrders\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12'\n" +
-	"\x05order\x18\x02 \x01(\v2\x11.roamfs.MoveOrderR\x05order\"\xa2\x01\n" +
+	"\x05order\x18\x02 \x01(\v2\x11.roamfs.MoveOrderR\x05order\"\x8f\x01\n" +
+	"\fApplyChanges\x125\n" +
+	"\vcredentials\x18\x01 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12\x17\n" +
+	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12/\n" +
+	"\achanges\x18\x03 \x03(\v2\x15.roamfs.BatchedChangeR\achanges\"\xa2\x01\n" +
 	"\vCreateDraft\x12&\n" +
 	"\x06origin\x18\x01 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12)\n" +
@@ -2233,117 +2315,122 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_state_proto_goTypes = []any{
 	(*Command)(nil),              // 0: roamfs.Command
 	(*DropLoanBackups)(nil),      // 1: roamfs.DropLoanBackups
 	(*SetMoveOrders)(nil),        // 2: roamfs.SetMoveOrders
-	(*CreateDraft)(nil),          // 3: roamfs.CreateDraft
-	(*FreezeFragments)(nil),      // 4: roamfs.FreezeFragments
-	(*ThawFragments)(nil),        // 5: roamfs.ThawFragments
-	(*ChangeReferences)(nil),     // 6: roamfs.ChangeReferences
-	(*FragmentList)(nil),         // 7: roamfs.FragmentList
-	(*ClearPinRequests)(nil),     // 8: roamfs.ClearPinRequests
-	(*CreateRoot)(nil),           // 9: roamfs.CreateRoot
-	(*Execute)(nil),              // 10: roamfs.Execute
-	(*SlicePage)(nil),            // 11: roamfs.SlicePage
-	(*Intent)(nil),               // 12: roamfs.Intent
-	(*IntentList)(nil),           // 13: roamfs.IntentList
-	(*MountHistory)(nil),         // 14: roamfs.MountHistory
-	(*Outcome)(nil),              // 15: roamfs.Outcome
-	(*Release)(nil),              // 16: roamfs.Release
-	(*ReleaseCandidate)(nil),     // 17: roamfs.ReleaseCandidate
-	(*EntryDelta)(nil),           // 18: roamfs.EntryDelta
-	(*Install)(nil),              // 19: roamfs.Install
-	(*TrimOutbox)(nil),           // 20: roamfs.TrimOutbox
-	(*UpdatePointers)(nil),       // 21: roamfs.UpdatePointers
-	(*ChangeHolderRegistry)(nil), // 22: roamfs.ChangeHolderRegistry
-	(*SummarizeLeases)(nil),      // 23: roamfs.SummarizeLeases
-	(*LeaseSummary)(nil),         // 24: roamfs.LeaseSummary
-	(*Pin)(nil),                  // 25: roamfs.Pin
-	(*Prepare)(nil),              // 26: roamfs.Prepare
-	(*Resolve)(nil),              // 27: roamfs.Resolve
-	(*TransactionID)(nil),        // 28: roamfs.TransactionID
-	(*Inode)(nil),                // 29: roamfs.Inode
-	(*RevokePin)(nil),            // 30: roamfs.RevokePin
-	(*StoredWorkingSet)(nil),     // 31: roamfs.StoredWorkingSet
-	(*Recover)(nil),              // 32: roamfs.Recover
-	(*EntryBatch)(nil),           // 33: roamfs.EntryBatch
-	(*EntryCopy)(nil),            // 34: roamfs.EntryCopy
-	(*Pointer)(nil),              // 35: roamfs.Pointer
-	(*MoveOrder)(nil),            // 36: roamfs.MoveOrder
-	(*Origin)(nil),               // 37: roamfs.Origin
-	(*FreezeTree)(nil),           // 38: roamfs.FreezeTree
-	(*Credentials)(nil),          // 39: roamfs.Credentials
-	(*Reference)(nil),            // 40: roamfs.Reference
-	(*Operation)(nil),            // 41: roamfs.Operation
-	(*Decision)(nil),             // 42: roamfs.Decision
-	(*Slice)(nil),                // 43: roamfs.Slice
-	(*Abandoned)(nil),            // 44: roamfs.Abandoned
-	(Code)(0),                    // 45: roamfs.Code
-	(*Extent)(nil),               // 46: roamfs.Extent
-	(*Entry)(nil),                // 47: roamfs.Entry
-	(*Deliver)(nil),              // 48: roamfs.Deliver
+	(*ApplyChanges)(nil),         // 3: roamfs.ApplyChanges
+	(*CreateDraft)(nil),          // 4: roamfs.CreateDraft
+	(*FreezeFragments)(nil),      // 5: roamfs.FreezeFragments
+	(*ThawFragments)(nil),        // 6: roamfs.ThawFragments
+	(*ChangeReferences)(nil),     // 7: roamfs.ChangeReferences
+	(*FragmentList)(nil),         // 8: roamfs.FragmentList
+	(*ClearPinRequests)(nil),     // 9: roamfs.ClearPinRequests
+	(*CreateRoot)(nil),           // 10: roamfs.CreateRoot
+	(*Execute)(nil),              // 11: roamfs.Execute
+	(*SlicePage)(nil),            // 12: roamfs.SlicePage
+	(*Intent)(nil),               // 13: roamfs.Intent
+	(*IntentList)(nil),           // 14: roamfs.IntentList
+	(*MountHistory)(nil),         // 15: roamfs.MountHistory
+	(*Outcome)(nil),              // 16: roamfs.Outcome
+	(*Release)(nil),              // 17: roamfs.Release
+	(*ReleaseCandidate)(nil),     // 18: roamfs.ReleaseCandidate
+	(*EntryDelta)(nil),           // 19: roamfs.EntryDelta
+	(*Install)(nil),              // 20: roamfs.Install
+	(*TrimOutbox)(nil),           // 21: roamfs.TrimOutbox
+	(*UpdatePointers)(nil),       // 22: roamfs.UpdatePointers
+	(*ChangeHolderRegistry)(nil), // 23: roamfs.ChangeHolderRegistry
+	(*SummarizeLeases)(nil),      // 24: roamfs.SummarizeLeases
+	(*LeaseSummary)(nil),         // 25: roamfs.LeaseSummary
+	(*Pin)(nil),                  // 26: roamfs.Pin
+	(*Prepare)(nil),              // 27: roamfs.Prepare
+	(*Resolve)(nil),              // 28: roamfs.Resolve
+	(*TransactionID)(nil),        // 29: roamfs.TransactionID
+	(*Inode)(nil),                // 30: roamfs.Inode
+	(*RevokePin)(nil),            // 31: roamfs.RevokePin
+	(*StoredWorkingSet)(nil),     // 32: roamfs.StoredWorkingSet
+	(*Recover)(nil),              // 33: roamfs.Recover
+	(*EntryBatch)(nil),           // 34: roamfs.EntryBatch
+	(*EntryCopy)(nil),            // 35: roamfs.EntryCopy
+	(*Pointer)(nil),              // 36: roamfs.Pointer
+	(*MoveOrder)(nil),            // 37: roamfs.MoveOrder
+	(*Credentials)(nil),          // 38: roamfs.Credentials
+	(*BatchedChange)(nil),        // 39: roamfs.BatchedChange
+	(*Origin)(nil),               // 40: roamfs.Origin
+	(*FreezeTree)(nil),           // 41: roamfs.FreezeTree
+	(*Reference)(nil),            // 42: roamfs.Reference
+	(*Operation)(nil),            // 43: roamfs.Operation
+	(*Decision)(nil),             // 44: roamfs.Decision
+	(*Slice)(nil),                // 45: roamfs.Slice
+	(*Abandoned)(nil),            // 46: roamfs.Abandoned
+	(Code)(0),                    // 47: roamfs.Code
+	(*Extent)(nil),               // 48: roamfs.Extent
+	(*Entry)(nil),                // 49: roamfs.Entry
+	(*Deliver)(nil),              // 50: roamfs.Deliver
 }
 var file_state_proto_depIdxs = []int32{
-	9,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
-	10, // 1: roamfs.Command.execute:type_name -> roamfs.Execute
-	26, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
-	27, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
-	28, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
-	16, // 5: roamfs.Command.release:type_name -> roamfs.Release
-	19, // 6: roamfs.Command.install:type_name -> roamfs.Install
-	20, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
-	21, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
-	22, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
-	23, // 10: roamfs.Command.summarize_leases:type_name -> roamfs.SummarizeLeases
-	29, // 11: roamfs.Command.store_pin:type_name -> roamfs.Inode
-	30, // 12: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
-	7,  // 13: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
-	8,  // 14: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
-	31, // 15: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
-	3,  // 16: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
-	4,  // 17: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
-	5,  // 18: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
-	6,  // 19: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
-	32, // 20: roamfs.Command.recover:type_name -> roamfs.Recover
-	33, // 21: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
-	34, // 22: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
+	10, // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
+	11, // 1: roamfs.Command.execute:type_name -> roamfs.Execute
+	27, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
+	28, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
+	29, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
+	17, // 5: roamfs.Command.release:type_name -> roamfs.Release
+	20, // 6: roamfs.Command.install:type_name -> roamfs.Install
+	21, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
+	22, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
+	23, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
+	24, // 10: roamfs.Command.summarize_leases:type_name -> roamfs.SummarizeLeases
+	30, // 11: roamfs.Command.store_pin:type_name -> roamfs.Inode
+	31, // 12: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
+	8,  // 13: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
+	9,  // 14: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
+	32, // 15: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
+	4,  // 16: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
+	5,  // 17: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
+	6,  // 18: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
+	7,  // 19: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
+	33, // 20: roamfs.Command.recover:type_name -> roamfs.Recover
+	34, // 21: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
+	35, // 22: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
 	1,  // 23: roamfs.Command.drop_loan_backups:type_name -> roamfs.DropLoanBackups
 	2,  // 24: roamfs.Command.set_move_orders:type_name -> roamfs.SetMoveOrders
-	35, // 25: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
-	36, // 26: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
-	37, // 27: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	29, // 28: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	38, // 29: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	39, // 30: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	40, // 31: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	40, // 32: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	40, // 33: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	37, // 34: roamfs.Execute.origin:type_name -> roamfs.Origin
-	41, // 35: roamfs.Execute.operations:type_name -> roamfs.Operation
-	42, // 36: roamfs.Execute.decision:type_name -> roamfs.Decision
-	15, // 37: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	43, // 38: roamfs.SlicePage.slices:type_name -> roamfs.Slice
-	26, // 39: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	12, // 40: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	15, // 41: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	44, // 42: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	45, // 43: roamfs.Outcome.code:type_name -> roamfs.Code
-	17, // 44: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	46, // 45: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	18, // 46: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
-	47, // 47: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
-	48, // 48: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	35, // 49: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	24, // 50: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
-	29, // 51: roamfs.Pin.inode:type_name -> roamfs.Inode
-	29, // 52: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	3,  // 25: roamfs.Command.apply_changes:type_name -> roamfs.ApplyChanges
+	36, // 26: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
+	37, // 27: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
+	38, // 28: roamfs.ApplyChanges.credentials:type_name -> roamfs.Credentials
+	39, // 29: roamfs.ApplyChanges.changes:type_name -> roamfs.BatchedChange
+	40, // 30: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	30, // 31: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	41, // 32: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	38, // 33: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	42, // 34: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	42, // 35: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	42, // 36: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	40, // 37: roamfs.Execute.origin:type_name -> roamfs.Origin
+	43, // 38: roamfs.Execute.operations:type_name -> roamfs.Operation
+	44, // 39: roamfs.Execute.decision:type_name -> roamfs.Decision
+	16, // 40: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	45, // 41: roamfs.SlicePage.slices:type_name -> roamfs.Slice
+	27, // 42: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	13, // 43: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	16, // 44: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	46, // 45: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	47, // 46: roamfs.Outcome.code:type_name -> roamfs.Code
+	18, // 47: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	48, // 48: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	19, // 49: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
+	49, // 50: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
+	50, // 51: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	36, // 52: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	25, // 53: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
+	30, // 54: roamfs.Pin.inode:type_name -> roamfs.Inode
+	30, // 55: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2383,15 +2470,16 @@ func file_state_proto_init() {
 		(*Command_DiscardEntryCopy)(nil),
 		(*Command_DropLoanBackups)(nil),
 		(*Command_SetMoveOrders)(nil),
+		(*Command_ApplyChanges)(nil),
 	}
-	file_state_proto_msgTypes[22].OneofWrappers = []any{}
+	file_state_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

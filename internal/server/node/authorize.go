@@ -67,11 +67,14 @@ func isRelayRequest(message *pb.Message) bool {
 func authorizeTreeRequest(identity pki.Identity, request *pb.TreeRequest) error {
 	switch kind := request.GetKind().(type) {
 	case *pb.TreeRequest_CreateDraft, *pb.TreeRequest_Freeze, *pb.TreeRequest_Capture, *pb.TreeRequest_Thaw, *pb.TreeRequest_AddReferences,
-		*pb.TreeRequest_ListWriters, *pb.TreeRequest_AdvanceCopies:
+		*pb.TreeRequest_ListWriters, *pb.TreeRequest_AdvanceCopies, *pb.TreeRequest_ChangeBatch:
 	case *pb.TreeRequest_CountPending:
 		request.CountsReplicas = false // That would make the nodes read their indexes.
 	default:
 		return fmt.Errorf("a mount may not send %T", kind)
+	}
+	if count := len(request.Credentials.GetGroups()); count > permission.MaxGroupCount {
+		return fmt.Errorf("a mount sent %d groups, the limit is %d", count, permission.MaxGroupCount)
 	}
 	if identity.RootSquash {
 		request.Credentials = permission.SquashRoot(request.Credentials)

@@ -1,0 +1,337 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// maxTreeTaskCount bounds the goroutines of a ChangeTree. Each has at most one request in flight.
+	maxTreeTaskCount = 4096
+	// maxInspectedCount bounds the fragments of its Inspect requests in flight, each of which counts as at least minInspectWeight.
+	maxInspectedCount = 1 << 15
+	minInspectWeight  = 64
+	// MaxListedFailureCount is the length of TreeChangeResult.Failures.
+	MaxListedFailureCount = 1000
+	// Its own mount only caches the listings of large directories.
+	treeMetadataCacheBytes, treeBlockCacheBytes = 16 << 20, 1 << 20
+)
+
+// TreeChange is "rm -r", or with Mode "chmod -R", or with UID or GID "chown -R".
+type TreeChange struct {
+	Caller   *pb.Credentials
+	Mode     permission.ModeChange
+	UID, GID *uint32
+	// Report is that of a Subtree.
+	Report func(Progress)
+}
+
+func (change *TreeChange) isRemoval() bool {
+	return change.Mode == nil && change.UID == nil && change.GID == nil
+}
+
+// TreeChangeResult has what a ChangeTree has left unchanged.
+type TreeChangeResult struct {
+	FailureCount uint64
+	Failures     []TreeFailure
+}
+
+// TreeFailure is the error of one entry. Path is relative to the top of the tree, and empty for that.
+type TreeFailure struct {
+	Path string
+	// IsListing states that a directory could not be read, so that nothing below it was changed.
+	IsListing bool
+	Err       error
+}
+
+// treeEntry is one name of the tree, with the state of its fragment when the walk found it.
+type treeEntry struct {
+	*pb.Grant
+	// directory is 0 for a top without a name.
+	directory uint64
+	name      []byte
+	path      string
+}
+
+// treeChanger is one call of ChangeTree. Its methods that return isComplete have recorded a failure if that is false.
+type treeChanger struct {
+	TreeChange
+	ctx context.Context
+	// volume is a mount of its own.
+	volume              *Volume
+	tasks, inspectSlots *semaphore.Weighted
+	descendants         descendantCache
+	batches             changeBatcher
+
+	mutex    sync.Mutex
+	progress Progress
+	result   TreeChangeResult
+}
+
+// ChangeTree applies change to the fragment top and everything below it, as the coreutils command would with system calls: each
+// entry by itself, with the caller's rights, without following symbolic links, and going on after a failure. A removal needs
+// name, which is that of top. Nothing moves because of it. The error is that of an interruption, or of the inspection of top.
+//
+// It works under another mount ID. The owners therefore recall this mount's leases, and have it commit its buffers, like any other's.
+func (volume *Volume) ChangeTree(ctx context.Context, top uint64, name Name, change TreeChange) (TreeChangeResult, error) {
+	if fragment.IsSealed(top) {
+		return TreeChangeResult{}, syscall.EROFS
+	}
+	if err := volume.commitCreates(top); err != nil {
+		return TreeChangeResult{}, err
+	}
+	change.Caller = volume.getEffectiveCaller(change.Caller)
+	changer := &treeChanger{
+		TreeChange: change, ctx: ctx, tasks: semaphore.NewWeighted(maxTreeTaskCount), inspectSlots: semaphore.NewWeighted(maxInspectedCount),
+		volume: New(Config{Connection: volume.config.Connection, MountPoint: volume.config.MountPoint, MetadataCacheBytes: treeMetadataCacheBytes, BlockCacheBytes: treeBlockCacheBytes}),
+	}
+	defer changer.volume.Close(volume.background) //nolint:errcheck // It has buffered nothing.
+	grants, err := changer.inspectFragments([]uint64{top})
+	if err != nil {
+		return TreeChangeResult{}, err
+	}
+	changer.visitEntries(nil, []*treeEntry{{Grant: grants[0], directory: name.Directory, name: []byte(name.Name)}})
+	if ctx.Err() != nil {
+		return changer.result, session.NewInterruptError(ctx)
+	}
+	return changer.result, nil
+}
+
+// taskGroup joins the tasks that work on one directory.
+type taskGroup struct {
+	tasks     sync.WaitGroup
+	hasFailed atomic.Bool
+}
+
+// startTask runs task on a new goroutine or, at the limit, on the caller's.
+func (changer *treeChanger) startTask(group *taskGroup, task func() (isComplete bool)) {
+	run := func() {
+		if changer.ctx.Err() != nil || !task() {
+			group.hasFailed.Store(true)
+		}
+	}
+	if !changer.tasks.TryAcquire(1) {
+		run()
+		return
+	}
+	group.tasks.Go(func() {
+		defer changer.tasks.Release(1)
+		run()
+	})
+}
+
+func (group *taskGroup) waitForTasks() (isComplete bool) {
+	group.tasks.Wait()
+	return !group.hasFailed.Load()
+}
+
+// inspectFragments returns a grant for the first of ids, and for others of its owner. It fails with ESTALE if that is deleted.
+func (changer *treeChanger) inspectFragments(ids []uint64) ([]*pb.Grant, error) {
+	weight := int64(max(len(ids), minInspectWeight))
+	if changer.inspectSlots.Acquire(changer.ctx, weight) != nil {
+		return nil, session.NewInterruptError(changer.ctx)
+	}
+	defer changer.inspectSlots.Release(weight)
+	reply, err := changer.volume.inspectFirst(changer.ctx, &pb.Inspect{Fragments: ids, SumsSlices: true, Descent: pb.Descent_DESCENT_ALL})
+	changer.descendants.addGrants(reply.GetDescendants())
+	return reply.GetGrants(), err
+}
+
+// visitEntries changes entries, which are in one shard and in parent, and what is below them. parent is nil for the top.
+func (changer *treeChanger) visitEntries(parent *treeEntry, entries []*treeEntry) (isComplete bool) {
+	changer.addProgress(entries, false)
+	var group taskGroup
+	filesByOwner := map[uint32][]*treeEntry{}
+	for _, entry := range entries {
+		switch isLink := entry.Inode.Mode&syscall.S_IFMT == syscall.S_IFLNK; {
+		case fragment.IsSealed(entry.Inode.Id):
+			group.hasFailed.Store(!changer.recordFailure(TreeFailure{Path: entry.path, Err: syscall.EROFS}))
+		case fragment.IsDirectory(entry.Inode.Id):
+			changer.startTask(&group, func() bool { return changer.visitDirectory(entry) })
+		case isLink && changer.Mode != nil:
+			changer.addProgress([]*treeEntry{entry}, true)
+		case changer.isRemoval() && !hasSameOwner(parent, entry):
+			changer.startTask(&group, func() bool { return changer.mutateEntry(entry) })
+		default:
+			filesByOwner[entry.OwnerSite] = append(filesByOwner[entry.OwnerSite], entry)
+		}
+	}
+	for _, files := range filesByOwner {
+		changer.startTask(&group, func() bool { return changer.changeEntries(files) })
+	}
+	return group.waitForTasks()
+}
+
+func hasSameOwner(parent, child *treeEntry) bool {
+	return parent != nil && parent.OwnerSite == child.OwnerSite && fragment.GetShard(parent.Inode.Id) == fragment.GetShard(child.Inode.Id)
+}
+
+// visitDirectory keeps the order of coreutils where it decides the result: chmod changes a directory before it reads that, chown
+// only one that it can read, and rm removes one after its entries.
+func (changer *treeChanger) visitDirectory(directory *treeEntry) (isComplete bool) {
+	var group taskGroup
+	mode := directory.Inode.Mode
+	changeDirectory := func() bool { return changer.changeEntries([]*treeEntry{directory}) }
+	switch {
+	case changer.Mode != nil:
+		changedMode := mode&syscall.S_IFMT | changer.Mode.ComputeMode(mode)
+		if changer.getAccess(directory, changedMode) == changer.getAccess(directory, mode) {
+			changer.startTask(&group, changeDirectory)
+		} else if changeDirectory() {
+			mode = changedMode
+		}
+	case !changer.isRemoval() && changer.getAccess(directory, mode)&permission.Read != 0:
+		changer.startTask(&group, changeDirectory)
+	}
+	switch access := changer.getAccess(directory, mode); {
+	case access&permission.Read != 0:
+		isComplete = changer.visitChildren(directory, access)
+	case changer.isRemoval() && directory.Inode.EntryCount == 0:
+		isComplete = true
+	default:
+		isComplete = changer.recordFailure(TreeFailure{Path: directory.path, IsListing: true, Err: syscall.EACCES})
+	}
+	if changer.isRemoval() {
+		return isComplete && changer.mutateEntry(directory)
+	}
+	return group.waitForTasks() && isComplete
+}
+
+// getAccess returns which of permission.Read and permission.Search the caller has if directory has mode.
+func (changer *treeChanger) getAccess(directory *treeEntry, mode uint32) (granted permission.Access) {
+	for _, access := range []permission.Access{permission.Read, permission.Search} {
+		if permission.IsGranted(changer.Caller, access, mode, directory.Inode.Uid, directory.Inode.Gid) {
+			granted |= access
+		}
+	}
+	return granted
+}
+
+func (changer *treeChanger) visitChildren(directory *treeEntry, access permission.Access) (isComplete bool) {
+	listing, err := changer.volume.readInspectedListing(changer.ctx, directory.Grant, session.Query{IsExact: true})
+	if errors.Is(err, syscall.ESTALE) {
+		return true
+	} else if err != nil {
+		return changer.recordFailure(TreeFailure{Path: directory.path, IsListing: true, Err: err})
+	}
+	var group taskGroup
+	entriesByShard := map[uint32][]*pb.Entry{}
+	for _, entry := range listing.Entries {
+		shard := fragment.GetShard(entry.Child)
+		entriesByShard[shard] = append(entriesByShard[shard], entry)
+	}
+	for _, entries := range entriesByShard {
+		if access&permission.Search == 0 {
+			group.hasFailed.Store(!changer.failChildren(directory, entries, syscall.EACCES))
+			continue
+		}
+		for part := range slices.Chunk(entries, fragment.MaxBatchedChangeCount) {
+			changer.startTask(&group, func() bool { return changer.inspectChildren(directory, part) })
+		}
+	}
+	return group.waitForTasks()
+}
+
+// inspectChildren visits remaining, which are entries of directory in one shard, with at most one request for each owner.
+func (changer *treeChanger) inspectChildren(directory *treeEntry, remaining []*pb.Entry) (isComplete bool) {
+	var group taskGroup
+	visitFound := func(grants []*pb.Grant) {
+		var found []*treeEntry
+		if found, remaining = matchGrants(directory, remaining, grants); len(found) > 0 {
+			changer.startTask(&group, func() bool { return changer.visitEntries(directory, found) })
+		}
+	}
+	known, _ := changer.descendants.takeGrants(listChildren(remaining))
+	visitFound(known)
+	for refusalCount := 0; len(remaining) > 0; {
+		grants, err := changer.inspectFragments(listChildren(remaining))
+		if err == nil && grants[0].Inode.Id == remaining[0].Child {
+			visitFound(grants)
+			continue
+		}
+		failedCount := 1
+		if err != nil && !errors.Is(err, syscall.ESTALE) {
+			if refusalCount++; refusalCount == maxRefusalCount {
+				failedCount = len(remaining)
+			}
+			group.hasFailed.Store(!changer.failChildren(directory, remaining[:failedCount], err))
+		}
+		remaining = remaining[failedCount:]
+	}
+	return group.waitForTasks()
+}
+
+func listChildren(entries []*pb.Entry) (ids []uint64) {
+	for _, entry := range entries {
+		ids = append(ids, entry.Child)
+	}
+	return ids
+}
+
+// matchGrants returns the entries of directory whose children have a grant, and those without one. It drops those that
+// another program has renamed or removed since the listing: their fragments may be outside the tree by now.
+func matchGrants(directory *treeEntry, entries []*pb.Entry, grants []*pb.Grant) (found []*treeEntry, remaining []*pb.Entry) {
+	grantsByID := map[uint64]*pb.Grant{}
+	for _, grant := range grants {
+		grantsByID[grant.Inode.Id] = grant
+	}
+	for _, entry := range entries {
+		child := &treeEntry{Grant: grantsByID[entry.Child], directory: directory.Inode.Id, name: entry.Name, path: path.Join(directory.path, string(entry.Name))}
+		if child.Grant == nil {
+			remaining = append(remaining, entry)
+		} else if child.hasName() {
+			found = append(found, child)
+		}
+	}
+	return found, remaining
+}
+
+func (entry *treeEntry) hasName() bool {
+	return entry.directory == 0 || slices.ContainsFunc(entry.Inode.Links, func(link *pb.ParentLink) bool {
+		return link.Directory == entry.directory && string(link.Name) == string(entry.name)
+	})
+}
+
+func (changer *treeChanger) failChildren(directory *treeEntry, entries []*pb.Entry, err error) (isComplete bool) {
+	for _, entry := range entries {
+		changer.recordFailure(TreeFailure{Path: path.Join(directory.path, string(entry.Name)), Err: err})
+	}
+	return false
+}
+
+func (changer *treeChanger) recordFailure(failure TreeFailure) (isComplete bool) {
+	changer.mutex.Lock()
+	defer changer.mutex.Unlock()
+	if changer.result.FailureCount++; len(changer.result.Failures) < MaxListedFailureCount {
+		changer.result.Failures = append(changer.result.Failures, failure)
+	}
+	return false
+}
+
+// addProgress counts entries as found or, with isDone, as changed.
+func (changer *treeChanger) addProgress(entries []*treeEntry, isDone bool) {
+	changer.mutex.Lock()
+	defer changer.mutex.Unlock()
+	count, byteCount := &changer.progress.TotalFragments, &changer.progress.TotalBytes
+	if isDone {
+		count, byteCount = &changer.progress.DoneFragments, &changer.progress.DoneBytes
+	}
+	for _, entry := range entries {
+		*count, *byteCount = *count+1, *byteCount+entry.Inode.Size
+	}
+	if changer.Report != nil {
+		changer.Report(changer.progress)
+	}
+}

@@ -1,0 +1,35 @@
+# Recursive commands at the owners
+
+## Problem
+`rm -r` and `chmod -R` of a tree at another site changed 3 to 6 entries a second: each system call waits for one or two round trips,
+and the programs make one at a time. Moving the tree first costs its bytes, which is absurd for a removal.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Thousands of ordinary mutations in flight | Kept for what a batch skips, and for `rmdir`. Each is a log entry and a row of deduplication records, which lists all of the mount's unresolved mutations of the directory. It costs about 1.2 ms of CPU at the nodes, where a batched change costs 0.15 ms. |
+| One request that makes the owner walk and change the whole tree | Not built. A tree spans all shards and may span sites, so the owner would need the whole client: progress, errors by path, cancellation, and a way to resume after its leader changes. |
+| A mutation with many fragments | Not built. It is atomic, so one locked or forbidden entry would fail the rest, and each fragment would still get a deduplication row. |
+| The mount walks, and sends independent conditional changes (chosen) | The walk is that of `Inspect.descent`, so a small tree costs one round trip to read and one to change. |
+
+## At most once without records
+A batched change requires the version of its fragment that the walk has seen, and raises it. A duplicate therefore does nothing. A batch
+that a cut has delayed cannot remove a file that was written or renamed since, nor undo a later `chmod`.
+
+The duplicate's reply says that nothing was applied. The command then falls back to a mutation, which for a mode such as `u=g,g=o` would
+apply the change twice. It therefore repeats the absolute mode if the file already has that.
+
+## Another mount ID
+A mount patches its own caches for its mutations, and the owners do not recall its write leases for them. A batch would have needed all of that
+for 512 entries at once, including the kernel's dentries and buffered creates. The command instead runs on a second `Volume` on the same
+connection. Its own mount is then just another lease holder, and no new case exists. This also keeps the command out of the mount's placement statistics.
+
+## Order
+Most of coreutils' order is invisible, so directories are processed concurrently. Three parts decide results, and are kept: `chmod` changes a directory
+before it reads it, `chown` skips one that it cannot read, and `rm` does not report the ancestors of a failure. `chmod` waits for a directory's
+change only if that alters the caller's own access, so the usual case needs no round trip for each level. `rm` needs one for each level.
+
+## Tests
+`TestTreeCommandsAgreeWithCoreutils` compares trees, messages and exit status with a local disk, for root and a user. `TestModeChangeAgreesWithCoreutils`
+does that for 600 modes. `TestRandomChangeBatches` runs batches under all faults of the seeded simulation.
