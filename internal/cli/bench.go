@@ -20,6 +20,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchPlaybackCommand(),
 		newBenchLaunchCommand(),
 		newBenchToolsCommand(),
+		newBenchTakeoverCommand(),
 		newBenchLargeDirectoryCommand(),
 		newBenchPublishCommand(),
 		newBenchOpensCommand(),

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -44,6 +45,21 @@ at tokyo. The programs must be installed. These cases use small trees of their o
 		bench.ListToolNames(), bench.Launcher.RunTools)
 }
 
+func newBenchTakeoverCommand() *cobra.Command {
+	return newSuiteCommand("takeover", "Compare work on a shot at its first site and at a site that takes it over",
+		`Write shots of 2,000 files at vancouver. Change one at vancouver and one at tokyo, with default
+settings and no command, and verify both. The report has each target's limit. A missed target is
+only reported. The programs must be installed.
+
+  chmod, touch, link, rename, rsync, rm
+             chmod -R, find with touch, cp -al, find with perl, rsync of a new version, and rm -r
+  artist     three saves of one file by temporary file and rename, 6 s apart
+  saves      such saves of random files for 20 s
+  frames     24 processes on 4 mounts write frames and logs for 20 s, while vancouver runs
+             ls -l and tail -f`,
+		bench.ListTakeoverCases(), bench.Launcher.RunTakeover)
+}
+
 func newBenchLargeDirectoryCommand() *cobra.Command {
 	return newSuiteCommand("large-directory", "Measure how a directory of a million files delays the rest of its shard",
 		`Create a million empty files in one directory at vancouver, in a cluster with one shard. List them at
@@ -51,9 +67,9 @@ vancouver and at tokyo, and move them to tokyo. Meanwhile each site writes and s
 every 2 ms. The longest of these calls is the stall.`, bench.LargeDirectoryCases, bench.Launcher.RunLargeDirectory)
 }
 
-type suiteFunction func(bench.Launcher, context.Context, bench.SuiteOptions) (*bench.SuiteReport, error)
-
-func newSuiteCommand(name, short, long string, caseNames []string, run suiteFunction) *cobra.Command {
+func newSuiteCommand[Report interface{ PrintTable(io.Writer) error }](
+	name, short, long string, caseNames []string, run func(bench.Launcher, context.Context, bench.SuiteOptions) (Report, error),
+) *cobra.Command {
 	var options bench.SuiteOptions
 	command := &cobra.Command{
 		Use: fmt.Sprintf("%s [%s]...", name, strings.Join(caseNames, "|")), Short: short, Long: long, ValidArgs: caseNames,
