@@ -7,8 +7,10 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/lab/shotbench"
@@ -120,13 +122,8 @@ func (r *takeoverRun) measureCases(ctx context.Context) error {
 			return err
 		}
 	}
-	if len(tools) > 0 {
-		sleepUntil(ctx, time.Now().Add(handoverPause))
-	}
-	for _, tool := range tools {
-		if err := r.measureTool(ctx, tool); err != nil {
-			return fmt.Errorf("%s: %w", tool.name, err)
-		}
+	if err := r.measureTools(ctx, tools); err != nil {
+		return err
 	}
 	for _, workload := range takeoverWorkloads {
 		if !r.isSelected(workload.name) {
@@ -139,8 +136,31 @@ func (r *takeoverRun) measureCases(ctx context.Context) error {
 	return nil
 }
 
+// measureTools runs all tools at the source first, because the leases that the destination prefetches would slow them down.
+func (r *takeoverRun) measureTools(ctx context.Context, tools []takeoverTool) (err error) {
+	handoverTime, localTimes := time.Now().Add(handoverPause), make([]time.Duration, len(tools))
+	for index, tool := range tools {
+		if localTimes[index], err = r.runTool(ctx, tool, sourceSite); err != nil {
+			return err
+		}
+		if err := tool.check(r, ctx, r.getShotPath(sourceSite, 3, tool.name, sourceSite)); err != nil {
+			return err
+		}
+	}
+	for index, tool := range tools {
+		sleepUntil(ctx, handoverTime)
+		if err := r.checkUntouched(ctx, r.getShotPath(sourceSite, 2, tool.name, destinationSite)); err != nil {
+			return err
+		}
+		if err := r.measureTool(ctx, tool, localTimes[index]); err != nil {
+			return fmt.Errorf("%s: %w", tool.name, err)
+		}
+	}
+	return nil
+}
+
 // getShotPath returns the tree that the case name changes at workSite, on a mount of mountSite. All trees are siblings,
-// so a takeover that is too wide makes the next case's work at the source remote.
+// so a takeover that is too wide reaches that of a later case.
 func (r *takeoverRun) getShotPath(mountSite string, mountIndex int, name, workSite string) string {
 	return r.getPath(mountSite, mountIndex, filepath.Join("show", "shots", name+"-"+workSite))
 }
@@ -163,20 +183,19 @@ func (r *takeoverRun) checkUntouched(ctx context.Context, root string) error {
 
 func (r *takeoverRun) runTool(ctx context.Context, tool takeoverTool, site string) (time.Duration, error) {
 	start := time.Now()
-	_, err := runProgram(ctx, "sh", "-c", "exec "+tool.script, "sh", r.getShotPath(site, 1, tool.name, site), r.scratch)
+	command := exec.CommandContext(ctx, "sh", "-c", tool.script, "sh", r.getShotPath(site, 1, tool.name, site), r.scratch)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	output, err := command.CombinedOutput()
 	duration := time.Since(start)
+	if err != nil {
+		err = fmt.Errorf("%q at %s: %w: %.1000q", tool.script, site, err, output)
+	}
 	r.reportProgress("%s at %s: %.2f s", tool.name, site, duration.Seconds())
 	return duration, err
 }
 
-func (r *takeoverRun) measureTool(ctx context.Context, tool takeoverTool) error {
-	if err := r.checkUntouched(ctx, r.getShotPath(sourceSite, 2, tool.name, sourceSite)); err != nil {
-		return err
-	}
-	localTime, err := r.runTool(ctx, tool, sourceSite)
-	if err != nil {
-		return err
-	}
+func (r *takeoverRun) measureTool(ctx context.Context, tool takeoverTool, localTime time.Duration) error {
 	var byteCount int64
 	for _, file := range r.shot.listFiles() {
 		byteCount += file.GetSize()
@@ -196,8 +215,8 @@ func (r *takeoverRun) measureTool(ctx context.Context, tool takeoverTool) error 
 	}
 	r.report.addTarget(fmt.Sprintf("%s takes at most %.2f s", tool.name, limit.Seconds()), remoteTime <= limit,
 		"%s; %.2f s at the first site", measured, localTime.Seconds())
-	if err := tool.check(r, ctx, r.getShotPath(sourceSite, 3, tool.name, sourceSite)); err != nil || isStopped {
-		return err
+	if isStopped {
+		return nil
 	}
 	return tool.check(r, ctx, r.getShotPath(destinationSite, 3, tool.name, destinationSite))
 }

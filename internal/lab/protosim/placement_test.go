@@ -2,6 +2,7 @@ package protosim
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -23,7 +24,7 @@ type placementFixture struct {
 func runPlacementScenario(t *testing.T, scenario func(*placementFixture)) {
 	t.Helper()
 	runScenario(t, func(sim *simulation) {
-		sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
+		sim.startCluster(topology{siteCount: 3, shardCount: 1, oneWayDelay: longOneWayDelay})
 		fixture := &placementFixture{simulation: sim, owner: sim.startMount(1, largeCacheBytes), far: sim.startMount(2, largeCacheBytes), files: make([]uint64, 1)}
 		fixture.directory, fixture.files[0] = fixture.owner.createPopulated("source")
 		fixture.owner.runTask(func() {
@@ -44,6 +45,16 @@ func (fixture *placementFixture) requireOwner(expected uint32, when string) {
 	}
 }
 
+// requireMoved requires that site 2 owns exactly the fragments moved, of those of the fixture.
+func (fixture *placementFixture) requireMoved(when string, moved ...uint64) {
+	fixture.runFor(2 * time.Second)
+	for _, id := range slices.Concat([]uint64{fixture.directory}, fixture.files, moved) {
+		if site, isExpected := fixture.findOwner(id), slices.Contains(moved, id); isExpected != (site == 2) {
+			fixture.reportViolation("%s, site %d owns %s, and site 2 should own %x", when, site, fragment.Format(id), moved)
+		}
+	}
+}
+
 func (fixture *placementFixture) requireExtentSite(owner, expected uint32) {
 	file := fixture.files[0]
 	if site := fixture.sites[owner-1].getGroup(file).view.GetInode(file).Slices[0].Extent.Site; site != expected {
@@ -51,22 +62,19 @@ func (fixture *placementFixture) requireExtentSite(owner, expected uint32) {
 	}
 }
 
-func TestFirstRemoteSavePullsTheDirectory(t *testing.T) {
+func TestRemoteSaveInPlaceMovesOnlyItsFile(t *testing.T) {
 	runPlacementScenario(t, func(fixture *placementFixture) {
 		far := fixture.far
 		far.runTask(func() { far.setAttributes(fixture.files[2], &pb.SetAttributes{Mode: new(uint32(0o600))}) })
-		fixture.runFor(time.Second)
-		fixture.requireOwner(1, "after one chmod")
+		fixture.requireMoved("after one chmod")
 		far.runTask(func() { far.saveFile(fixture.files[1], true) })
-		if duration := far.measureTask(func() { far.createFragment(subject{fixture.directory, "new"}, syscall.S_IFREG) }); duration >= longRoundTrip {
-			fixture.reportViolation("the create after the first save took %v", duration)
+		fixture.requireMoved("after one save", fixture.files[1])
+		if duration := far.measureTask(func() { far.saveFile(fixture.files[1], true) }); duration >= longRoundTrip {
+			fixture.reportViolation("the second save took %v", duration)
 		}
-		fixture.runFor(2 * time.Second)
-		fixture.requireOwner(2, "after one save")
 		fixture.runFor(10 * time.Second)
 		fixture.owner.runTask(func() { fixture.owner.saveFile(fixture.files[1], true) })
-		fixture.runFor(2 * time.Second)
-		fixture.requireOwner(2, "after a save at the previous owner")
+		fixture.requireMoved("after a save at the previous owner", fixture.files[1])
 	})
 }
 

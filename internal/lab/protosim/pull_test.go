@@ -1,7 +1,6 @@
 package protosim
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -9,37 +8,63 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-func TestPullBringsTheReplacedFileRightBehindTheReply(t *testing.T) {
+func TestPullBringsTheDirectoryRightBehindTheReply(t *testing.T) {
 	for _, hasThirdReader := range []bool{false, true} {
 		runScenario(t, func(sim *simulation) {
 			sim.startCluster(topology{siteCount: 3, shardCount: 1, oneWayDelay: longOneWayDelay})
 			owner, writer, reader := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes), sim.startMount(3, largeCacheBytes)
 			directory, _ := owner.createPopulated("source")
-			var replaced uint64
-			owner.runTask(func() {
-				for index := range 9 {
-					replaced = owner.createFragment(subject{directory, fmt.Sprint(index)}, syscall.S_IFREG)
-				}
-			})
 			sim.runFor(10 * time.Second)
-			// A create without a write lease counts one round trip, so the second one pulls.
-			writer.runTask(func() { writer.createFragment(subject{directory, "first"}, syscall.S_IFREG) })
+			writer.runTask(func() {
+				writer.readFragment(directory, query{list: true})
+				writer.saveByRename(directory, "a", true)
+			})
 			maxDuration := longRoundTrip * 3 / 2
 			if hasThirdReader {
 				maxDuration += longRoundTrip
-				reader.runTask(func() {
-					reader.readFragment(directory, query{name: "8"})
-					reader.readFragment(replaced, query{})
-				})
+				reader.runTask(func() { reader.readFragment(directory, query{name: "a"}) })
 			}
-			duration := writer.measureTask(func() {
-				writer.createFragment(subject{directory, ".8.tmp"}, syscall.S_IFREG)
-				writer.renameEntry(subject{directory, ".8.tmp"}, subject{directory, "8"}, false)
-			})
-			if duration > maxDuration {
-				sim.reportViolation("the save took %v with hasThirdReader %t, expected at most %v", duration, hasThirdReader, maxDuration)
+			if duration := writer.measureTask(func() { writer.saveByRename(directory, "a", true) }); duration > maxDuration {
+				sim.reportViolation("the second save took %v with hasThirdReader %t, expected at most %v", duration, hasThirdReader, maxDuration)
 			}
 		})
+	}
+}
+
+// saveByRename creates a temporary file in directory, writes it, changes its mode and renames it to name. It returns the file.
+func (mount *mount) saveByRename(directory uint64, name string, isInline bool) uint64 {
+	create := &pb.Create{Directory: directory, Name: []byte(name + ".tmp"), Mode: syscall.S_IFREG | 0o644, AcquireWrite: true}
+	file := mount.applyMutation(&pb.Mutation{Kind: &pb.Mutation_Create{Create: create}}).Created
+	unlock := mount.lockSubjects(subject{file, subjectContent})
+	pending := &buffer{file: file, fence: 1}
+	mount.addWrite(pending, write{}, isInline)
+	mount.commitBuffer(pending, true)
+	unlock()
+	mount.setAttributes(file, &pb.SetAttributes{Mode: new(uint32(0o600))})
+	mount.renameEntry(subject{directory, name + ".tmp"}, subject{directory, name}, false)
+	return file
+}
+
+func TestSaveByRenameMovesOnlyItsFileAndTheThirdIsLocal(t *testing.T) {
+	for _, isInline := range []bool{true, false} {
+		for _, pause := range []time.Duration{0, 10 * time.Minute} {
+			runPlacementScenario(t, func(fixture *placementFixture) {
+				far, saved := fixture.far, uint64(0)
+				far.runTask(func() { far.readFragment(fixture.directory, query{list: true}) })
+				checkSave := func(maxDuration time.Duration) {
+					far.checkDuration("the save", maxDuration, func() { saved = far.saveByRename(fixture.directory, "8", isInline) })
+				}
+				checkSave(longRoundTrip * 7 / 2)
+				if fixture.files = fixture.files[:9]; pause > 0 {
+					fixture.requireMoved("after one save", saved)
+				}
+				fixture.runFor(pause)
+				checkSave(longRoundTrip * 7 / 2)
+				fixture.runFor(pause)
+				checkSave(longRoundTrip / 2)
+				fixture.requireMoved("after three saves", fixture.directory, saved)
+			})
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package protosim
 
 import (
 	"context"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -207,7 +208,12 @@ func (load *workload) drawShardFragments() []uint64 {
 }
 
 func (load *workload) moveRandomFragments(mount *mount) {
-	mount.requestMove(load.drawShardFragments(), drawElement(load.sim, load.sim.sites).number, load.sim.drawChance(0.2))
+	ids, destination, wait := load.drawShardFragments(), drawElement(load.sim, load.sim.sites).number, load.sim.drawChance(0.2)
+	if destination == mount.site.number && !wait && load.sim.takeTick()%2 == 0 {
+		mount.requestTakeover(ids, math.MaxUint32, load.listLinked(true)...)
+		return
+	}
+	mount.requestMove(ids, destination, wait)
 }
 
 // reportUsage makes each site dominate the use of some directories.

@@ -69,6 +69,7 @@ func (volume *Volume) ListDirectory(ctx context.Context, directory uint64) (List
 		return Listing{}, err
 	}
 	volume.observeAccess(ctx, prefetch.KindListing, directory, view)
+	volume.takeovers.recordListing(directory, prefetch.GetThread(ctx), view.Entries)
 	volume.recordRecentListing(directory, view.Entries)
 	listing := Listing{Entries: view.Entries, Parent: directory, Expiry: view.Expiry, IsSealed: fragment.IsSealed(directory)}
 	if links := view.Inode.Links; len(links) > 0 {

@@ -1,13 +1,17 @@
 package volume
 
 import (
+	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/lab/sim/wan"
 	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/placement"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -18,20 +22,48 @@ func (volume testVolume) makeFilledDirectory(parent uint64, name string) (direct
 	return entry.Attributes.ID, volume.saveFiles(entry.Attributes.ID, 4, 2*fragment.MaxInlineLength)
 }
 
-func TestRemoteAttributeChangesLeaveFilesWithTheirExtents(t *testing.T) {
+// The changed files are in the first three directories of the shot, and its last one is never used.
+func TestSustainedChangesTakeOverTheirTreeWithItsExtents(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{SiteCount: 2, NodesPerSite: 1, ShardCount: 2})
+	cluster := testcluster.Start(t, testcluster.Options{SiteCount: 2, NodesPerSite: 1, ShardCount: 2, Shape: wan.Shape{RTT: 60 * time.Millisecond}})
 	creator, far := startVolume(t, cluster, 1, Config{}), startVolume(t, cluster, 2, Config{})
-	directory, files := creator.makeFilledDirectory(fragment.RootID, "shot")
-	_, err := far.ListDirectory(t.Context(), directory)
-	requireErrno(t, err, 0)
-	for start := time.Now(); time.Since(start) < 3*placement.MinIdleTime; {
-		for _, file := range files {
-			_, err := far.SetAttributes(t.Context(), nil, file, &pb.SetAttributes{Mode: new(uint32(0o640))})
-			requireErrno(t, err, 0)
-			if inode := far.inspectInode(file); inode.Epoch != 1 {
-				t.Fatalf("{%v} has moved, expected it to stay with its extents", inode)
-			}
+	shots := creator.makeDirectory("shots")
+	otherShot, otherFiles := creator.makeFilledDirectory(shots, "other")
+	shot, shotFiles := creator.makeFilledDirectory(shots, "shot")
+	var directories, files []uint64
+	for index := range 4 {
+		directory, created := creator.makeFilledDirectory(shot, fmt.Sprint("layer", index))
+		directories, files = append(directories, directory), append(files, created...)
+	}
+	time.Sleep(placement.BaseDwell) // The owner's writes keep the tree for that long.
+	getOwner := func(id uint64) uint32 {
+		grant, err := far.inspectFragment(t.Context(), id)
+		requireErrno(t, err, 0)
+		if foreign := state.ListForeignExtents(grant.Inode.Slices, grant.OwnerSite); len(foreign) > 0 {
+			t.Fatalf("site %d owns {%v} without the extents %v", grant.OwnerSite, grant.Inode, foreign)
+		}
+		return grant.OwnerSite
+	}
+	far.lookUpName(fragment.RootID, "shots")
+	far.lookUpName(shots, "shot")
+	for index, directory := range directories[:3] {
+		far.lookUpName(shot, fmt.Sprint("layer", index))
+		_, err := far.ListDirectory(t.Context(), directory)
+		requireErrno(t, err, 0)
+	}
+	changed := []uint64{files[0], files[4], files[8], files[1], files[5], files[9], files[2], files[6], files[10]}
+	for _, file := range changed {
+		_, err := far.GetAttributes(t.Context(), file)
+		requireErrno(t, err, 0)
+		_, err = far.SetAttributes(t.Context(), nil, file, &pb.SetAttributes{Mode: new(uint32(0o640))})
+		requireErrno(t, err, 0)
+	}
+	cluster.WaitUntil("the whole shot has moved", func() bool {
+		return !slices.ContainsFunc(slices.Concat(directories, files, shotFiles, []uint64{shot}), func(id uint64) bool { return getOwner(id) != 2 })
+	})
+	for _, id := range append(otherFiles, otherShot, shots) {
+		if getOwner(id) != 1 {
+			t.Errorf("%s has moved, expected only the shot to", fragment.Format(id))
 		}
 	}
 }

@@ -97,6 +97,7 @@ type Volume struct {
 	states      stateTable
 	names       nameLocks
 	usage       usageCounter
+	takeovers   takeoverSet
 	traffic     trafficCounter
 	creates     createHistory
 	lostCreates lostCreates
@@ -255,6 +256,15 @@ func (volume *Volume) sendMutation(ctx context.Context, mutation *pb.Mutation) (
 			return nil, session.ErrClosed
 		}
 	}
+	changes, sentAt := volume.describeChanges(mutation), clock.Now()
+	reply, err := volume.callSession(ctx, mutation)
+	if err == nil {
+		volume.recordChanges(changes, reply, clock.Now().Sub(sentAt))
+	}
+	return reply, err
+}
+
+func (volume *Volume) callSession(ctx context.Context, mutation *pb.Mutation) (*pb.Reply, error) {
 	if mutation.GetUpdate().GetWriteThrough() != nil { // Other mounts can read it before its reply has arrived.
 		return volume.session.MutateWithRecall(ctx, mutation)
 	}

@@ -1,7 +1,9 @@
-// Package placement decides when ownership follows use. It is a pure function of usage reports and
-// time, so a trace can be replayed against it.
+// Package placement decides when ownership follows use. It is a pure function of changes, usage reports and
+// time, so a trace can be replayed against it. Three rules move fragments, from the fastest to the slowest:
+// an owner's WriteTracker moves a saved file and then its directory, a mount's WorkTracker moves a tree
+// ahead of a program, and an owner's Tracker moves whatever else a site keeps using.
 //
-// Use is counted per directory and site. A site dominates a directory while it has nearly all of
+// For the last, use is counted per directory and site. A site dominates a directory while it has nearly all of
 // the decaying score. A fragment moves once the dominant site's work spans the fragment's dwell time,
 // which each automatic move multiplies. Work is writing, and repeated reading in a tree that the reader
 // has changed. All other use defends a site's share but moves nothing, so libraries and shared parents stay.
@@ -36,6 +38,10 @@ const (
 	minRecentScore = 1.0 / 32
 	// maxDemandGap is the longest pause in a site's use that still continues its demand.
 	maxDemandGap = 30 * time.Minute
+	// A demand needs work in minWorkReportCount reports. One save has up to three, however long it takes.
+	minWorkReportCount = 6
+	// libraryMemory is how long the use by a third site keeps a directory out of a takeover.
+	libraryMemory = 2 * time.Minute
 
 	maxDirectoryCount = 1 << 15
 )
@@ -66,6 +72,7 @@ type Tracker struct {
 type siteScore struct {
 	site               uint32
 	score              float64
+	lastUse            clock.Instant
 	longestInterrupted time.Duration
 }
 
@@ -76,6 +83,8 @@ type directoryUse struct {
 	// which are 0 before the first.
 	dominantSite           uint32
 	demandStart, demandEnd clock.Instant
+	// workReportCount counts the reports of that span.
+	workReportCount int
 	// dominanceStart is when dominantSite began to dominate, by any kind of use.
 	dominanceStart clock.Instant
 	// reportedDuration is the least Demand.Duration that Observe returns.
@@ -107,6 +116,7 @@ func (tracker *Tracker) Observe(site uint32, usage *pb.Usage, now clock.Instant)
 	}
 	if dominantSite != use.dominantSite || now.Sub(use.demandEnd) > maxDemandGap {
 		use.dominantSite, use.demandStart, use.demandEnd, use.reportedDuration = dominantSite, 0, 0, BaseDwell
+		use.workReportCount = 0
 	}
 	if site != dominantSite || sustainedCount == 0 {
 		return Demand{}, false
@@ -114,8 +124,9 @@ func (tracker *Tracker) Observe(site uint32, usage *pb.Usage, now clock.Instant)
 	if use.demandEnd = now; use.demandStart == 0 {
 		use.demandStart = now
 	}
+	use.workReportCount++
 	demand := use.getDemand(usage.Directory)
-	return demand, demand.Duration >= use.reportedDuration
+	return demand, demand.Duration >= use.reportedDuration && use.workReportCount >= minWorkReportCount
 }
 
 func (use *directoryUse) getDemand(directory uint64) Demand {
@@ -143,7 +154,7 @@ func (use *directoryUse) addScore(site uint32, score float64, now clock.Instant)
 		use.scores[other].score *= decay
 		total += use.scores[other].score
 	}
-	own.score += score
+	own.score, own.lastUse = own.score+score, now
 	for _, entry := range use.scores {
 		if entry.score > dominantShare*total {
 			return entry.site
@@ -177,6 +188,15 @@ func (tracker *Tracker) IsUnusedByOthers(directory uint64, site uint32, now cloc
 	use, found := tracker.directories.Peek(directory)
 	return !found || !slices.ContainsFunc(use.scores, func(entry siteScore) bool {
 		return entry.site != site && entry.score*use.getDecay(now) >= 1
+	})
+}
+
+// IsLibrary reports whether a site other than owner and site has used directory within libraryMemory. The
+// owner's earlier use proves nothing, because each takeover follows it.
+func (tracker *Tracker) IsLibrary(directory uint64, owner, site uint32, now clock.Instant) bool {
+	use, found := tracker.directories.Peek(directory)
+	return found && slices.ContainsFunc(use.scores, func(entry siteScore) bool {
+		return entry.site != owner && entry.site != site && now.Sub(entry.lastUse) < libraryMemory
 	})
 }
 

@@ -50,12 +50,12 @@ func TestSustainedUseMovesAfterTheDwellTime(t *testing.T) {
 	}
 }
 
-func TestOccasionalSavesMoveAnIdleFragment(t *testing.T) {
+func TestOnlyRepeatedSavesMoveAnUnchangedFragment(t *testing.T) {
 	moves, _ := replayTrace(time.Hour, func(site uint32, elapsed time.Duration) *pb.Usage {
 		return useIf(site == 2 && elapsed%(5*time.Minute) == 0, &pb.Usage{Writes: 1})
 	})
-	if len(moves) != 1 || moves[0] != 10*time.Minute {
-		t.Fatalf("moves at %v", moves)
+	if len(moves) != 1 || moves[0] != 30*time.Minute {
+		t.Fatalf("moves at %v, expected one at the sixth save", moves)
 	}
 }
 

@@ -9,25 +9,74 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+// Costs are in round trips.
 const (
-	// A site pulls a directory once its writes there have cost idleMoveCost round trips, or usedMoveCost
-	// if another site has just used the directory. Each of that site's recent writes adds the idleMoveCost that it would have paid.
-	idleMoveCost = 2
-	usedMoveCost = 8
-	// MinIdleTime is how long no other site must have changed a directory before it is pulled.
+	// writeCost is a write lease and its commit. saveCost is a whole save by temporary file and rename, which a create begins.
+	writeCost = 2
+	saveCost  = 4
+	// A file moves with its first write, and a directory with its second save. Both need usedCostFactor
+	// times as much if another site has just used the directory.
+	fileMoveCost      = writeCost
+	directoryMoveCost = 2 * saveCost
+	usedCostFactor    = 2
+	// While another site's last write is less than BaseDwell ago, both also cost writtenMoveCost and what its recent writes would have.
+	writtenMoveCost = 6
+)
+
+const (
+	// MinIdleTime is how long no other site must have changed a directory before anything of it is pulled.
 	MinIdleTime = time.Second
-	// bytesPerSecond converts the time that a site has lost into the bytes that may move to it: 100 Mbit/s.
-	bytesPerSecond = 12_500_000
 	// A directory is contended once its writing site has changed contendedSwitchCount times, each within
 	// maxSwitchGap of the previous change.
 	contendedSwitchCount = 2
 	maxSwitchGap         = 10 * time.Minute
-	// A fragment that has moved is not pulled for pullDwellFactor times its dwell time.
-	pullDwellFactor = 12
+	// A fragment that has moved there and back is not pulled for bounceDwellFactor times its dwell time.
+	bounceDwellFactor = 12
 )
 
+// WriteKind tells which fragment a write would have needed at its site.
+type WriteKind int
+
+// The kinds of Write.
+const (
+	// KindCreate makes a file. KindEntry is any other change of the directory.
+	KindCreate WriteKind = iota
+	KindEntry
+	// KindLease acquires the write lease of a file, KindContent changes its bytes, and KindAttributes anything else.
+	KindLease
+	KindContent
+	KindAttributes
+)
+
+// Write is one change of a directory or of a file in it.
+type Write struct {
+	Kind WriteKind
+	// File is 0 for KindCreate and KindEntry.
+	Directory, File uint64
+	Site            uint32
+	Mount           uint64
+	// IsUsedByOthers states that another site than Site has just opened files in or below Directory.
+	IsUsedByOthers bool
+	// IsFirstEntry states that Directory has no other entry, so that no file of the owner needs it.
+	IsFirstEntry bool
+}
+
+// Pull states what should move to the site of a Write.
+type Pull struct {
+	// MovesFile is about the changed or created file.
+	MovesDirectory, MovesFile bool
+	// PaidCount is the number of round trips that the site's writes in the directory have cost.
+	PaidCount int
+}
+
+// GetStallBytes returns what a link carries in duration. A wait of that duration costs as much as moving those bytes.
+func GetStallBytes(duration time.Duration, bytesPerSecond int64) uint64 {
+	return uint64(duration.Seconds() * float64(bytesPerSecond))
+}
+
 // WriteTracker decides when the round trips that a site has paid for writes exceed the cost of moving
-// their directory. It needs no usage report, so it acts within one round trip.
+// the written file or its directory. It needs no usage report, so it acts within one round trip, and it sums
+// the writes of all mounts of a site. It never moves the other files of the directory.
 type WriteTracker struct {
 	directories *simplelru.LRU[uint64, *writeRecord]
 }
@@ -40,23 +89,11 @@ type writeRecord struct {
 	switchCount               int
 	// writeCount counts the writes of site since its last pause of BaseDwell. otherWriteCount is its value at lastOtherWrite.
 	writeCount, otherWriteCount int
-	// paidCount sums the round trips of those writes of site.
-	paidCount int
-	// scannedCount is paidCount at the last Pull with IncludesSiblings.
-	scannedCount int
-}
-
-// Pull states that a directory and the written file should move to the writer.
-type Pull struct {
-	// PaidCount is the number of round trips that the writer has waited for.
-	PaidCount int
-	// IncludesSiblings is set in the first Pull, and whenever PaidCount has doubled.
-	IncludesSiblings bool
-}
-
-// GetByteBudget returns how many bytes may move.
-func (pull Pull) GetByteBudget(roundTripTime time.Duration) uint64 {
-	return uint64(float64(pull.PaidCount) * roundTripTime.Seconds() * bytesPerSecond)
+	// paidCount sums the round trips of the writes of site since its last pause of maxDemandGap, and
+	// directoryPaidCount those that changed the directory.
+	paidCount, directoryPaidCount int
+	// lastFile and lastMount are those of the last write.
+	lastFile, lastMount uint64
 }
 
 // NewWriteTracker returns a tracker without records.
@@ -65,69 +102,90 @@ func NewWriteTracker() *WriteTracker {
 	return &WriteTracker{directories}
 }
 
-// RecordWrite records that site has changed directory or a file in it, at a cost of roundTripCount
-// that ownership would save. The count is 0 at the owner's site.
-func (tracker *WriteTracker) RecordWrite(directory uint64, site uint32, roundTripCount int, now clock.Instant) {
-	record, found := tracker.directories.Get(directory)
+// RecordWrite takes the writes of all sites. Its result means nothing for those of the owner's site.
+func (tracker *WriteTracker) RecordWrite(write Write, now clock.Instant) Pull {
+	record, found := tracker.directories.Get(write.Directory)
 	if !found {
-		record = &writeRecord{site: site}
-		tracker.directories.Add(directory, record)
+		record = &writeRecord{site: write.Site}
+		tracker.directories.Add(write.Directory, record)
 	}
-	record.addWrite(site, roundTripCount, now)
+	return record.addWrite(write, now)
 }
 
-func (record *writeRecord) addWrite(site uint32, roundTripCount int, now clock.Instant) {
+// PredictPull returns what RecordWrite would. It records nothing.
+func (tracker *WriteTracker) PredictPull(write Write, now clock.Instant) Pull {
+	predicted := writeRecord{site: write.Site}
+	if record, found := tracker.directories.Peek(write.Directory); found {
+		predicted = *record
+	}
+	return predicted.addWrite(write, now)
+}
+
+// IsWrittenByOthers reports whether sites take turns writing in directory, or another one than site has just written there.
+func (tracker *WriteTracker) IsWrittenByOthers(directory uint64, site uint32, now clock.Instant) bool {
+	record, found := tracker.directories.Peek(directory)
+	return found && (record.isContended(now) || record.hasOtherWrite(site, now.Add(-BaseDwell)))
+}
+
+func (record *writeRecord) addWrite(write Write, now clock.Instant) Pull {
 	if now.Sub(record.lastOtherWrite) > maxSwitchGap {
 		record.switchCount = 0
 	}
-	if record.site != site {
-		*record = writeRecord{site: site, lastOtherWrite: record.lastWrite, otherWriteCount: record.writeCount, switchCount: record.switchCount + 1}
-	} else if now.Sub(record.lastWrite) > BaseDwell {
-		record.writeCount, record.paidCount, record.scannedCount = 0, 0, 0
+	switch pause := now.Sub(record.lastWrite); {
+	case record.site != write.Site:
+		*record = writeRecord{site: write.Site, lastOtherWrite: record.lastWrite, otherWriteCount: record.writeCount, switchCount: record.switchCount + 1}
+	case pause > maxDemandGap:
+		record.writeCount, record.paidCount, record.directoryPaidCount = 0, 0, 0
+	case pause > BaseDwell:
+		record.writeCount = 0
 	}
-	record.lastWrite, record.writeCount, record.paidCount = now, record.writeCount+1, record.paidCount+roundTripCount
+	cost := 1
+	switch write.Kind { //nolint:exhaustive // The other kinds cost one round trip.
+	case KindCreate:
+		cost = saveCost
+	case KindLease:
+		cost = writeCost
+	}
+	if record.paidCount += cost; write.File == 0 {
+		record.directoryPaidCount += cost
+	}
+	pull := record.decidePull(write, now)
+	record.lastWrite, record.lastFile, record.lastMount = now, write.File, write.Mount
+	record.writeCount++
+	return pull
 }
 
-// DecidePull returns whether the site of the last write should get directory. isReadByOthers states that
-// another site has just opened files in or below it.
-func (tracker *WriteTracker) DecidePull(directory uint64, isReadByOthers bool, now clock.Instant) (pull Pull, isDue bool) {
-	if record, found := tracker.directories.Peek(directory); found {
-		return record.decidePull(isReadByOthers, now)
+// decidePull needs the counts with write, and the description of the last write without it.
+func (record *writeRecord) decidePull(write Write, now clock.Instant) Pull {
+	if record.isContended(now) || record.hasOtherWrite(write.Site, now.Add(-MinIdleTime)) {
+		return Pull{}
 	}
-	return Pull{}, false
+	fileCost, directoryCost := fileMoveCost, directoryMoveCost
+	// The machines of a farm each write little, but none of them is the last.
+	isFarm := record.lastMount != 0 && record.lastMount != write.Mount && now.Sub(record.lastWrite) < BaseDwell
+	switch {
+	case record.hasOtherWrite(write.Site, now.Add(-BaseDwell)):
+		lostCount := writtenMoveCost + writeCost*record.otherWriteCount
+		fileCost, directoryCost = fileCost+lostCount, directoryCost+lostCount
+	case write.IsUsedByOthers && !isFarm:
+		fileCost, directoryCost = usedCostFactor*fileCost, usedCostFactor*directoryCost
+	case write.IsFirstEntry:
+		directoryCost = saveCost
+	}
+	// One change of a file's attributes is seldom followed by another, so moving the file would save nothing.
+	isFileInUse := write.Kind != KindEntry && (write.Kind != KindAttributes || write.File == record.lastFile)
+	return Pull{
+		MovesDirectory: write.File == 0 && record.directoryPaidCount >= directoryCost,
+		MovesFile:      isFileInUse && record.paidCount >= fileCost,
+		PaidCount:      record.paidCount,
+	}
 }
 
-// PredictPull returns what DecidePull would after RecordWrite. It records nothing.
-func (tracker *WriteTracker) PredictPull(directory uint64, site uint32, roundTripCount int, isReadByOthers bool, now clock.Instant) (pull Pull, isDue bool) {
-	predicted := writeRecord{site: site}
-	if record, found := tracker.directories.Peek(directory); found {
-		predicted = *record
-	}
-	predicted.addWrite(site, roundTripCount, now)
-	return predicted.decidePull(isReadByOthers, now)
+func (record *writeRecord) isContended(now clock.Instant) bool {
+	return record.switchCount >= contendedSwitchCount && now.Sub(record.lastOtherWrite) <= maxSwitchGap
 }
 
-func (record *writeRecord) decidePull(isReadByOthers bool, now clock.Instant) (pull Pull, isDue bool) {
-	if record.switchCount >= contendedSwitchCount || record.isWrittenByOthers(record.site, now.Add(-MinIdleTime)) {
-		return Pull{}, false
-	}
-	cost := idleMoveCost
-	if record.isWrittenByOthers(record.site, now.Add(-BaseDwell)) {
-		cost = usedMoveCost + idleMoveCost*record.otherWriteCount
-	} else if isReadByOthers {
-		cost = usedMoveCost
-	}
-	if record.paidCount < cost {
-		return Pull{}, false
-	}
-	pull = Pull{record.paidCount, record.paidCount >= 2*record.scannedCount}
-	if pull.IncludesSiblings {
-		record.scannedCount = record.paidCount
-	}
-	return pull, true
-}
-
-func (record *writeRecord) isWrittenByOthers(site uint32, since clock.Instant) bool {
+func (record *writeRecord) hasOtherWrite(site uint32, since clock.Instant) bool {
 	if record.site != site {
 		return record.lastWrite > since
 	}
@@ -135,8 +193,27 @@ func (record *writeRecord) isWrittenByOthers(site uint32, since clock.Instant) b
 }
 
 // IsPullable reports whether a fragment whose previous move was lastMove, which may be nil, has stayed
-// long enough for a Pull.
+// long enough for a Pull or a takeover. The first return only has to wait for the dwell time, so a wrong guess is cheap to undo.
 func IsPullable(lastMove *pb.MoveRecord, wallTimeNs int64) bool {
 	dwell, _ := GetDwell(lastMove, wallTimeNs)
-	return time.Duration(wallTimeNs-lastMove.GetTimeNs()).Abs() >= pullDwellFactor*dwell
+	if dwell > dwellFactor*BaseDwell {
+		dwell *= bounceDwellFactor
+	}
+	return time.Duration(wallTimeNs-lastMove.GetTimeNs()).Abs() >= dwell
+}
+
+// IsDemand reports whether mutation is a change that a program has asked for. A page fault may only read, and the end of
+// a write lease can come seconds after its last write.
+func IsDemand(mutation *pb.Mutation) bool {
+	switch update := mutation.GetUpdate(); kind := update.GetKind().(type) {
+	case nil:
+		return mutation.GetPublish() == nil
+	case *pb.Operation_AcquireWrite:
+		return !kind.AcquireWrite.GetIsForPages()
+	case *pb.Operation_CommitWrite:
+		return kind.CommitWrite.GetChange() != nil
+	case *pb.Operation_SetAttributes, *pb.Operation_SetXattr, *pb.Operation_WriteThrough:
+		return true
+	}
+	return false
 }

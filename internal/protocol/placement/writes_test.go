@@ -9,43 +9,62 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+const testDirectory, ownerSite, writerSite = 7, 1, 2
+
 func TestPullWaitsUntilTheWritesHaveCostAsMuchAsTheMove(t *testing.T) {
-	const directory, owner, writer = 7, 1, 2
 	for name, test := range map[string]struct {
-		earlierSites   []uint32
-		pause          time.Duration
-		isReadByOthers bool
-		// expectedCount is the number of round trips before the pull, or 0 for none.
-		expectedCount int
+		earlierSites []uint32
+		pause, gap   time.Duration
+		write        Write
+		isFarm       bool
+		// These are the numbers of the first writes that pull, or 0 for none.
+		expectedFile, expectedDirectory int
 	}{
-		"idle":         {[]uint32{owner}, time.Minute, false, idleMoveCost},
-		"just written": {[]uint32{owner}, time.Second, false, usedMoveCost + idleMoveCost},
-		"just filled":  {slices.Repeat([]uint32{owner}, 100), time.Second, false, 28},
-		"being read":   {nil, 0, true, usedMoveCost},
-		"contended":    {[]uint32{writer, owner}, time.Minute, false, 0},
-		"long ago":     {[]uint32{owner, writer, owner}, time.Hour, false, idleMoveCost},
+		"creates":               {earlierSites: []uint32{ownerSite}, pause: time.Minute, expectedFile: 1, expectedDirectory: 2},
+		"creates minutes apart": {gap: 10 * time.Minute, expectedFile: 1, expectedDirectory: 2},
+		"creates hours apart":   {gap: time.Hour, expectedFile: 1},
+		"empty directory":       {write: Write{IsFirstEntry: true}, expectedFile: 1, expectedDirectory: 1},
+		"being read":            {write: Write{IsUsedByOthers: true}, expectedFile: 1, expectedDirectory: 4},
+		"farm being read":       {write: Write{IsUsedByOthers: true}, isFarm: true, expectedFile: 1, expectedDirectory: 2},
+		"writes in place":       {write: Write{Kind: KindLease, File: 9}, expectedFile: 1},
+		"in place, being read":  {write: Write{Kind: KindLease, File: 9, IsUsedByOthers: true}, expectedFile: 2},
+		"attributes":            {write: Write{Kind: KindAttributes, File: 9}, expectedFile: 2},
+		"removals":              {write: Write{Kind: KindEntry}, expectedDirectory: 8},
+		"just written":          {earlierSites: []uint32{ownerSite}, pause: time.Second, expectedFile: 3, expectedDirectory: 4},
+		"just filled":           {earlierSites: slices.Repeat([]uint32{ownerSite}, 100), pause: time.Second, expectedFile: 28, expectedDirectory: 28},
+		"contended":             {earlierSites: []uint32{writerSite, ownerSite}, pause: time.Minute},
+		"long ago":              {earlierSites: []uint32{ownerSite, writerSite, ownerSite}, pause: time.Hour, expectedFile: 1, expectedDirectory: 2},
 	} {
 		tracker, now := NewWriteTracker(), clock.Instant(time.Hour)
 		for _, site := range test.earlierSites {
-			tracker.RecordWrite(directory, site, 0, now)
+			tracker.RecordWrite(Write{Directory: testDirectory, Site: site}, now)
 		}
-		now, count := now.Add(test.pause), 0
-		for range 100 {
-			tracker.RecordWrite(directory, writer, 1, now)
-			if pull, isDue := tracker.DecidePull(directory, test.isReadByOthers, now); isDue {
-				count = pull.PaidCount
-				break
+		now = now.Add(test.pause)
+		write, fileNumber, directoryNumber := test.write, 0, 0
+		write.Directory, write.Site, write.Mount = testDirectory, writerSite, 1
+		for number := 1; number <= 100; number++ {
+			predicted, pull := tracker.PredictPull(write, now), tracker.RecordWrite(write, now)
+			if predicted != pull {
+				t.Errorf("%s: predicted %+v, expected %+v", name, predicted, pull)
 			}
-			now = now.Add(150 * time.Millisecond)
+			if pull.MovesFile && fileNumber == 0 {
+				fileNumber = number
+			}
+			if pull.MovesDirectory && directoryNumber == 0 {
+				directoryNumber = number
+			}
+			if now = now.Add(max(test.gap, 150*time.Millisecond)); test.isFarm {
+				write.Mount++
+			}
 		}
-		if count != test.expectedCount {
-			t.Errorf("%s: pulled after %d round trips, expected %d", name, count, test.expectedCount)
+		if fileNumber != test.expectedFile || directoryNumber != test.expectedDirectory {
+			t.Errorf("%s: write %d pulled the file and %d the directory, expected %d and %d", name, fileNumber, directoryNumber, test.expectedFile, test.expectedDirectory)
 		}
 	}
 }
 
 func TestEachMoveDelaysTheNextPull(t *testing.T) {
-	for reversalCount, expected := range []time.Duration{time.Minute, 4 * time.Minute, 16 * time.Minute} {
+	for reversalCount, expected := range []time.Duration{5 * time.Second, 20 * time.Second, 16 * time.Minute} {
 		move := &pb.MoveRecord{ReversalCount: uint32(reversalCount)}
 		if IsPullable(move, int64(expected-1)) || !IsPullable(move, int64(expected)) {
 			t.Errorf("after %d automatic moves, the first pull is not at %s", reversalCount, expected)
@@ -55,11 +74,14 @@ func TestEachMoveDelaysTheNextPull(t *testing.T) {
 
 func TestBurstDoesNotPullADirectoryThatIsBeingWritten(t *testing.T) {
 	tracker, now := NewWriteTracker(), clock.Instant(time.Hour)
-	tracker.RecordWrite(7, 1, 0, now)
-	tracker.RecordWrite(7, 2, 100, now)
+	tracker.RecordWrite(Write{Directory: testDirectory, Site: ownerSite}, now)
+	write := Write{Directory: testDirectory, Site: writerSite}
+	for range 100 {
+		tracker.RecordWrite(write, now)
+	}
 	for elapsed, expected := range map[time.Duration]bool{MinIdleTime / 2: false, MinIdleTime: true} {
-		if _, isDue := tracker.DecidePull(7, false, now.Add(elapsed)); isDue != expected {
-			t.Errorf("%s after the other site's write, isDue is %t", elapsed, isDue)
+		if pull := tracker.PredictPull(write, now.Add(elapsed)); pull.MovesDirectory != expected || pull.MovesFile != expected {
+			t.Errorf("%s after the other site's write, the pull is %+v", elapsed, pull)
 		}
 	}
 }

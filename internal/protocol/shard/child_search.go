@@ -181,3 +181,27 @@ func (finder *childFinder) findAnyChild(directory uint64) *pb.Entry {
 	finder.lastChildren.Add(directory, children[0])
 	return children[0]
 }
+
+// listFiles returns the entries of the files of directory that this shard owns, among its first maxCount children here.
+func listFiles(view state.View, directory uint64, maxCount int) (files []*pb.Entry) {
+	view.ScanChildren(&pb.ParentLink{Directory: directory}, func(entry *pb.Entry) bool {
+		if !fragment.IsDirectory(entry.Child) {
+			files = append(files, entry)
+		}
+		maxCount--
+		return maxCount > 0
+	})
+	return files
+}
+
+func appendChildren(ids []uint64, entries []*pb.Entry) []uint64 {
+	for _, entry := range entries {
+		ids = append(ids, entry.Child)
+	}
+	return ids
+}
+
+// appendFiles appends to ids the files of listFiles.
+func appendFiles(view state.View, ids []uint64, directory uint64, maxCount int) []uint64 {
+	return appendChildren(ids, listFiles(view, directory, maxCount))
+}

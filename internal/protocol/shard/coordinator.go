@@ -105,7 +105,7 @@ func (coordinator *coordinator) coordinateTransaction(run *execution, command *p
 	decision := &pb.Decision{Transaction: id}
 	var failure *pb.Reply
 	for _, part := range participants {
-		run.changedPathSites |= coordinator.getChangedPathSites(part)
+		run.changedPathSites |= coordinator.getChangedPathSites(part, run.origin)
 		if coordinator.peers.hasPeer(coordinator.peers.isSuspect) { // Otherwise a local shard may be down, whose timeout must not repeat.
 			run.deferUnreachableCheck(part)
 		}
@@ -241,10 +241,21 @@ func (coordinator *coordinator) serveQueryDecision(site uint32, query *pb.QueryD
 }
 
 // getChangedPathSites returns the bit set of the sites whose paths the prepared part of a transaction interrupts.
-func (coordinator *coordinator) getChangedPathSites(part *participant) (siteMask uint32) {
-	// Another site that owns a fragment with a new name needs the decision, and may need a pin on the new parent.
-	if site := part.reply.Pointer.GetSite(); site != 0 && site != coordinator.config.Site && slices.ContainsFunc(part.operations, changesPath) {
+func (coordinator *coordinator) getChangedPathSites(part *participant, origin *pb.Origin) (siteMask uint32) {
+	site := part.reply.Pointer.GetSite()
+	// Another site that owns a fragment with a new name needs the decision, and may need a pin on the new parent. A file
+	// that keeps its parent needs no new pin, and the origin's site gets the decision together with the reply.
+	needsRoundTrip := func(operation *pb.Operation) bool {
+		return changesPath(operation) && (site != origin.GetSite() || !isRenameInDirectory(operation))
+	}
+	if site != 0 && site != coordinator.config.Site && slices.ContainsFunc(part.operations, needsRoundTrip) {
 		siteMask = 1 << site
 	}
 	return siteMask | part.reply.RevokedPinSites
+}
+
+// isRenameInDirectory reports whether operation gives a file another name in the same directory.
+func isRenameInDirectory(operation *pb.Operation) bool {
+	change := operation.GetChangeLink()
+	return !fragment.IsDirectory(operation.Fragment) && change.GetRemoved() != nil && change.Removed.Directory == change.GetAdded().GetDirectory()
 }

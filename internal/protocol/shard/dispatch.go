@@ -110,6 +110,9 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 	case *pb.Message_CheckLoans:
 		return leader.loans.serveCheckLoans(request.From.Site, body.CheckLoans)
 	case *pb.Message_Move:
+		if body.Move.GetTakeover() != nil {
+			return leader.locator.serveRouted(request, leader.placer.serveTakeover, leader.placer.relayTakeover)
+		}
 		return leader.locator.serveRouted(request, leader.placer.serveMove, leader.locator.relayToOwner)
 	case *pb.Message_AuditExtents:
 		return leader.auditor.serveAuditRequest(request)

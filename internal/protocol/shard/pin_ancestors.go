@@ -179,6 +179,10 @@ func (pins *pinHolder) ensureCopyPinned(root uint64) (failure *pb.Reply) {
 }
 
 func (pins *pinHolder) serveEnsurePathPinned(request *pb.EnsurePathPinned) *pb.Reply {
+	if request.MayBeUnused {
+		pins.suggestPinDrop(request.Directory)
+		return nil
+	}
 	if request.IsRenewal && !fragment.IsDirectory(request.Directory) {
 		return replyOrSuccess(pins.pinFilePaths(request.Directory))
 	}

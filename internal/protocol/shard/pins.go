@@ -32,6 +32,9 @@ type pinHolder struct {
 	// pinLocks is indexed by directory.
 	pinLocks                    task.MutexMap[uint64]
 	requestLock, revocationLock task.Mutex
+	// suggestedDrops has the directories whose pins the task of suggestionLock has yet to examine.
+	suggestedDrops []uint64
+	suggestionLock task.Mutex
 	// lastEnsured has the time of the last request for each pin.
 	lastEnsured   *simplelru.LRU[uint64, clock.Instant]
 	ancestorWalks *simplelru.LRU[uint64, *ancestorWalk]
@@ -64,7 +67,7 @@ func (pins *pinHolder) serveRevokePin(revoke *pb.RevokePin) *pb.Reply {
 func (pins *pinHolder) collectPins() {
 	hasDropped := false
 	scanBatches(pins.view.ListPins, func(directories []uint64) {
-		hasDropped = pins.dropUnusedPins(directories) || hasDropped
+		hasDropped = pins.dropUnusedPins(directories, pins.removePinsAtOwners) || hasDropped
 	})
 	if hasDropped {
 		pins.pinCollectionInterval = 0
@@ -79,7 +82,8 @@ func (pins *pinHolder) collectPins() {
 	}
 }
 
-func (pins *pinHolder) dropUnusedPins(directories []uint64) bool {
+// dropUnusedPins reports whether it has dropped a pin. It then calls removeAtOwners with those that were not revoked.
+func (pins *pinHolder) dropUnusedPins(directories []uint64, removeAtOwners func([]uint64)) bool {
 	startedAt := pins.env.Now()
 	unused := slices.DeleteFunc(pins.listUnusedPins(directories), func(directory uint64) bool {
 		// A child that arrived during the search has asked for its pin since, or will ask.
@@ -88,7 +92,7 @@ func (pins *pinHolder) dropUnusedPins(directories []uint64) bool {
 	})
 	valid := slices.DeleteFunc(slices.Clone(unused), func(directory uint64) bool { return pins.view.GetPin(directory).GetInode() == nil })
 	pins.lockAndDropPins(unused)
-	pins.removePinsAtOwners(valid)
+	removeAtOwners(valid)
 	return len(unused) > 0
 }
 

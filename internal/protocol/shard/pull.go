@@ -1,10 +1,9 @@
 package shard
 
 import (
-	"bytes"
 	"fmt"
-	"slices"
 	"syscall"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/placement"
@@ -15,28 +14,9 @@ import (
 const (
 	// bytesPerEntry estimates the transfer of one directory entry.
 	bytesPerEntry = 64
-	// siblingsPerRoundTrip bounds the files that a pull examines, for each round trip that was paid.
-	siblingsPerRoundTrip = 128
-	// pullWindow is the release window of a pull without a grant. It covers a save: the directory, the
-	// temporary file, and the files that it most likely replaces.
+	// pullWindow is the release window of a pull without a grant. It covers two saves that arrive together, each with its directory and its file.
 	pullWindow = 4
 )
-
-// countWriteRoundTrips returns what a remote mutation costs towards a pull. A write lease includes its
-// commit. Removals, attributes and subdirectories count nothing: they need no file data.
-func countWriteRoundTrips(mutation *pb.Mutation) int {
-	switch create, update := mutation.GetCreate(), mutation.GetUpdate(); {
-	case update.GetAcquireWrite().GetIsForPages():
-		return 0
-	case create.GetAcquireWrite(), update.GetAcquireWrite() != nil:
-		return 2
-	case create != nil && create.Mode&syscall.S_IFMT != syscall.S_IFDIR, mutation.GetLink() != nil, update.GetWriteThrough() != nil,
-		mutation.GetRename() != nil && !fragment.IsDirectory(mutation.GetRename().GetSource().GetChild()),
-		update.GetCommitWrite().GetChange() != nil && !update.GetCommitWrite().GetRelease():
-		return 1
-	}
-	return 0
-}
 
 // getUsageDirectory returns the directory under which the use of inode is counted, or 0 for an unlinked file.
 func getUsageDirectory(inode *pb.Inode) uint64 {
@@ -49,144 +29,125 @@ func getUsageDirectory(inode *pb.Inode) uint64 {
 	return 0
 }
 
-// followWrite is called after mutation of the fragment id has been executed, and hands its directory to a
+// describeWrite returns false if mutation of the owned fragment id is no demand for it. entryCount is that of a directory without the mutation.
+func (placer *placer) describeWrite(id uint64, mutation *pb.Mutation, entryCount uint64) (write placement.Write, isDemand bool) {
+	if !changesLeasedState(mutation) || !placement.IsDemand(mutation) {
+		return write, false
+	}
+	write = placement.Write{Directory: id, Site: mutation.Site, Mount: mutation.Mount, IsFirstEntry: entryCount == 0}
+	if !fragment.IsDirectory(id) {
+		write.Directory, write.File = getUsageDirectory(placer.view.GetHeader(id)), id
+	}
+	switch create, update := mutation.GetCreate(), mutation.GetUpdate(); {
+	case create != nil && create.Mode&syscall.S_IFMT != syscall.S_IFDIR:
+		write.Kind = placement.KindCreate
+	case write.File == 0:
+		write.Kind = placement.KindEntry
+	case update.GetAcquireWrite() != nil:
+		write.Kind = placement.KindLease
+	case update.GetCommitWrite() != nil, update.GetWriteThrough() != nil:
+		write.Kind = placement.KindContent
+	default:
+		write.Kind = placement.KindAttributes
+	}
+	write.IsUsedByOthers = mutation.Site != placer.config.Site && !placer.demand.IsUnusedByOthers(write.Directory, mutation.Site, placer.env.Now())
+	return write, write.Directory != 0
+}
+
+// followWrite is called after mutation of the fragment id has been executed, and hands its file or its directory to a
 // remote writer once that is cheaper than serving it. See journal/placement.md.
 func (placer *placer) followWrite(id uint64, mutation *pb.Mutation, result *state.Result) {
-	// The end of a write lease can come seconds after its last write.
-	commit := mutation.GetUpdate().GetCommitWrite()
-	if result.Code != pb.Code_CODE_OK || !changesLeasedState(mutation) || commit != nil && commit.Change == nil ||
-		mutation.GetUpdate().GetAcquireWrite().GetIsForPages() {
+	if result.Code != pb.Code_CODE_OK {
 		return
 	}
-	directory, peer, now := id, placer.peers.getPeer(mutation.Site), placer.env.Now()
-	if !fragment.IsDirectory(id) {
-		directory = getUsageDirectory(placer.view.GetHeader(id))
-	}
-	roundTripCount := 0
+	peer, otherEntryCount := placer.peers.getPeer(mutation.Site), uint64(0)
 	if peer != nil {
-		roundTripCount = countWriteRoundTrips(mutation)
+		otherEntryCount = max(placer.view.GetHeader(id).GetEntryCount(), 1) - 1
 	}
-	placer.writes.RecordWrite(directory, mutation.Site, roundTripCount, now)
-	if roundTripCount == 0 || directory == 0 || directory == fragment.RootID {
+	write, isDemand := placer.describeWrite(id, mutation, otherEntryCount)
+	if !isDemand {
 		return
 	}
-	if pull, isDue := placer.writes.DecidePull(directory, !placer.demand.IsUnusedByOthers(directory, peer.site, now), now); isDue {
-		placer.pullFragments(peer, placer.selectPulled(peer, pull, mutation, directory, result.Created))
+	pull := placer.writes.RecordWrite(write, placer.env.Now())
+	if peer == nil {
+		return
+	}
+	if mutation.GetCreate().GetAcquireWrite() {
+		write.File = result.Created
+	}
+	for _, attempt := range placer.handoffs.startMoves(peer, placer.selectPulled(peer, write, pull)) {
+		attempt.isPull = true
 	}
 }
 
 // recallBeforePull is called before mutation of the fragment id is executed. If a pull will follow, it starts the recalls of
-// that pull's first release, which then overlap those of the mutation. thaw must be called before the reply is made.
+// that pull's release, which then overlap those of the mutation. thaw must be called before the reply is made.
 func (placer *placer) recallBeforePull(id uint64, mutation *pb.Mutation) (thaw func()) {
-	peer, now := placer.peers.getPeer(mutation.Site), placer.env.Now()
+	peer := placer.peers.getPeer(mutation.Site)
 	// A WriteThrough has yet to queue behind the reads that need a lease, which would wait for the thaw.
-	if peer == nil || countWriteRoundTrips(mutation) == 0 || mutation.GetUpdate().GetWriteThrough() != nil {
+	if peer == nil || mutation.GetUpdate().GetWriteThrough() != nil {
 		return func() {}
 	}
 	inode := placer.view.GetHeader(id)
-	directory := getUsageDirectory(inode)
-	pull, isDue := placer.writes.PredictPull(directory, peer.site, countWriteRoundTrips(mutation), !placer.demand.IsUnusedByOthers(directory, peer.site, now), now)
-	if !isDue || directory == 0 || directory == fragment.RootID || inode.Writer != nil {
+	write, isDemand := placer.describeWrite(id, mutation, inode.GetEntryCount())
+	if !isDemand || inode.GetWriter() != nil {
 		return func() {}
 	}
 	var ids []uint64
-	immediate := placer.selectPulled(peer, pull, mutation, directory, 0).immediate
-	for _, candidate := range immediate[:min(len(immediate), pullWindow)] {
-		ids = append(ids, candidate.Fragment)
+	for _, candidate := range placer.selectPulled(peer, write, placer.writes.PredictPull(write, placer.env.Now())) {
+		if len(placer.view.GetInode(candidate.Fragment).Slices) == 0 {
+			ids = append(ids, candidate.Fragment)
+		}
 	}
 	return placer.handoffs.grantor.freezeForHandoff(ids, peer.site).thawFragments
 }
 
-// pulledFragments has the candidates of a pull. Those without extents go first, so that they wait for no copy.
-type pulledFragments struct{ immediate, withExtents []*pb.ReleaseCandidate }
-
-// selectPulled returns directory, created, the fragments of mutation and the other files of directory, as far as the
-// budget of pull allows. created may be 0.
-func (placer *placer) selectPulled(peer *peer, pull placement.Pull, mutation *pb.Mutation, directory, created uint64) (pulled pulledFragments) {
-	members, wallTime := slices.Concat([]uint64{directory, created}, fragment.ListAffected(mutation)), placer.env.GetWallTime()
-	if pull.IncludesSiblings {
-		siblings := listFiles(placer.view, directory, siblingsPerRoundTrip*pull.PaidCount)
-		members = appendChildren(members, sortBySimilarity(siblings, mutation.GetCreate().GetName()))
+// selectPulled returns the fragments of write that pull names, as far as its round trips have paid for their bytes.
+// The root stays, and so do its files, which all sites share.
+func (placer *placer) selectPulled(peer *peer, write placement.Write, pull placement.Pull) (candidates []*pb.ReleaseCandidate) {
+	var ids []uint64
+	if pull.MovesDirectory {
+		ids = append(ids, write.Directory)
 	}
-	isVisited := map[uint64]bool{}
-	var movedBytes uint64
-	budget, reason := pull.GetByteBudget(peer.roundTripTime), fmt.Sprintf("the site's writes in its directory had cost %d round trips", pull.PaidCount)
-	for _, id := range members {
-		if isVisited[id] {
-			continue
-		}
-		isVisited[id] = true
+	if pull.MovesFile && write.File != 0 {
+		ids = append(ids, write.File)
+	}
+	if len(ids) == 0 || write.Directory == fragment.RootID {
+		return nil
+	}
+	budget := placement.GetStallBytes(time.Duration(pull.PaidCount)*peer.roundTripTime, placer.config.GetSendRate(peer.site))
+	reason := fmt.Sprintf("the site's changes in its directory had cost %d round trips", pull.PaidCount)
+	for _, id := range ids {
 		inode := placer.view.GetInode(id)
-		if inode == nil || getUsageDirectory(inode) != directory || inode.HoldSite != 0 || placer.moves[id] != nil || placer.backoff.isBackingOff(id) ||
-			getLender(inode) != peer.site && !placement.IsPullable(inode.LastMove, wallTime) {
+		if !placer.mayPull(inode, peer) {
 			continue
 		}
-		byteCount := countMovedBytes(inode, peer.site) + inode.EntryCount*bytesPerEntry
-		if movedBytes+byteCount > budget {
-			continue
-		}
-		movedBytes += byteCount
-		_, reversalCount := placement.GetDwell(inode.LastMove, wallTime)
-		if candidate := (&pb.ReleaseCandidate{Fragment: id, ReversalCount: reversalCount, Reason: reason}); len(inode.Slices) == 0 {
-			pulled.immediate = append(pulled.immediate, candidate)
-		} else {
-			pulled.withExtents = append(pulled.withExtents, candidate)
+		byteCount := countTransferBytes(inode, peer.site)
+		if byteCount <= budget && placer.peers.checkSpace(peer.site, byteCount) == nil {
+			candidates = append(candidates, placer.makeCandidate(inode, reason))
 		}
 	}
-	if placer.peers.checkSpace(peer.site, movedBytes) != nil {
-		return pulledFragments{}
-	}
-	return pulled
+	return candidates
 }
 
-func (placer *placer) pullFragments(peer *peer, pulled pulledFragments) {
-	moves := placer.handoffs.startMoves(peer, pulled.immediate)
-	for _, attempt := range moves {
-		attempt.isPull = true
+// mayPull reports whether inode, which is nil unless it is owned, may start an automatic move to peer without a period of dominance.
+func (placer *placer) mayPull(inode *pb.Inode, peer *peer) bool {
+	if inode == nil || inode.Id == fragment.RootID || inode.HoldSite != 0 || inode.Seal != nil || state.IsOrphan(inode) {
+		return false
 	}
-	if len(pulled.withExtents) > 0 {
-		placer.scheduler.Go(func() {
-			if placer.handoffs.waitForMoves(moves) == nil {
-				placer.handoffs.startMoves(peer, pulled.withExtents)
-			}
-		})
+	if placer.moves[inode.Id] != nil || placer.backoff.isBackingOff(inode.Id) {
+		return false
 	}
+	return getLender(inode) == peer.site || placement.IsPullable(inode.LastMove, placer.env.GetWallTime())
 }
 
-// listFiles returns the entries of the files of directory that this shard owns, among its first maxCount children here.
-func listFiles(view state.View, directory uint64, maxCount int) (files []*pb.Entry) {
-	view.ScanChildren(&pb.ParentLink{Directory: directory}, func(entry *pb.Entry) bool {
-		if !fragment.IsDirectory(entry.Child) {
-			files = append(files, entry)
-		}
-		maxCount--
-		return maxCount > 0
-	})
-	return files
+// makeCandidate returns the automatic move of inode.
+func (placer *placer) makeCandidate(inode *pb.Inode, reason string) *pb.ReleaseCandidate {
+	_, reversalCount := placement.GetDwell(inode.LastMove, placer.env.GetWallTime())
+	return &pb.ReleaseCandidate{Fragment: inode.Id, ReversalCount: reversalCount, Reason: reason}
 }
 
-func appendChildren(ids []uint64, entries []*pb.Entry) []uint64 {
-	for _, entry := range entries {
-		ids = append(ids, entry.Child)
-	}
-	return ids
-}
-
-// appendFiles appends to ids the files of listFiles.
-func appendFiles(view state.View, ids []uint64, directory uint64, maxCount int) []uint64 {
-	return appendChildren(ids, listFiles(view, directory, maxCount))
-}
-
-// sortBySimilarity puts those entries first whose names share the longest prefix with name, and returns entries.
-// A temporary file is usually named after the file that it replaces.
-func sortBySimilarity(entries []*pb.Entry, name []byte) []*pb.Entry {
-	name = bytes.TrimLeft(name, ".")
-	getPrefixLength := func(entry *pb.Entry) (length int) {
-		for length < min(len(name), len(entry.Name)) && name[length] == entry.Name[length] {
-			length++
-		}
-		return length
-	}
-	slices.SortStableFunc(entries, func(a, b *pb.Entry) int { return getPrefixLength(b) - getPrefixLength(a) })
-	return entries
+// countTransferBytes estimates what crosses the link when inode moves to site.
+func countTransferBytes(inode *pb.Inode, site uint32) uint64 {
+	return countMovedBytes(inode, site) + inode.EntryCount*bytesPerEntry
 }

@@ -1097,6 +1097,8 @@ type Reply struct {
 	Entries []*Entry `protobuf:"bytes,120,rep,name=entries,proto3" json:"entries,omitempty"`
 	// descendants answers Inspect.descent.
 	Descendants []*Grant `protobuf:"bytes,121,rep,name=descendants,proto3" json:"descendants,omitempty"`
+	// takeover answers a Move that has one.
+	Takeover *TakeoverResult `protobuf:"bytes,100,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	// resolve answers QueryDecision.
 	Resolve       *Resolve `protobuf:"bytes,150,opt,name=resolve,proto3" json:"resolve,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1360,6 +1362,13 @@ func (x *Reply) GetEntries() []*Entry {
 func (x *Reply) GetDescendants() []*Grant {
 	if x != nil {
 		return x.Descendants
+	}
+	return nil
+}
+
+func (x *Reply) GetTakeover() *TakeoverResult {
+	if x != nil {
+		return x.Takeover
 	}
 	return nil
 }
@@ -4131,7 +4140,9 @@ type Move struct {
 	DestinationSite uint32                 `protobuf:"varint,2,opt,name=destination_site,json=destinationSite,proto3" json:"destination_site,omitempty"`
 	// wait delays the reply until the handoffs have finished or were cancelled. Without it, the owner
 	// stores a MoveOrder for each fragment before it replies.
-	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	// takeover is present if no command asks for the move. The owner then moves only what its placement policy admits.
+	Takeover      *Takeover `protobuf:"bytes,100,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4187,6 +4198,175 @@ func (x *Move) GetWait() bool {
 	return false
 }
 
+func (x *Move) GetTakeover() *Takeover {
+	if x != nil {
+		return x.Takeover
+	}
+	return nil
+}
+
+// Takeover asks for fragments that the sender's site expects to change soon.
+type Takeover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// byte_budget bounds the bytes of the extents that move.
+	ByteBudget uint64 `protobuf:"varint,1,opt,name=byte_budget,json=byteBudget,proto3" json:"byte_budget,omitempty"`
+	// ancestors, if not empty, is the path of the tree. The sender's site pins these directories at once.
+	Ancestors     []uint64 `protobuf:"fixed64,2,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Takeover) Reset() {
+	*x = Takeover{}
+	mi := &file_message_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Takeover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Takeover) ProtoMessage() {}
+
+func (x *Takeover) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
+func (*Takeover) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Takeover) GetByteBudget() uint64 {
+	if x != nil {
+		return x.ByteBudget
+	}
+	return 0
+}
+
+func (x *Takeover) GetAncestors() []uint64 {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+// TakeoverResult has the fragments of a Takeover that the answering site owns and does not keep.
+type TakeoverResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// accepted are moving, and deferred exceeded Takeover.byte_budget.
+	Accepted      []*FragmentCost `protobuf:"bytes,1,rep,name=accepted,proto3" json:"accepted,omitempty"`
+	Deferred      []*FragmentCost `protobuf:"bytes,2,rep,name=deferred,proto3" json:"deferred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeoverResult) Reset() {
+	*x = TakeoverResult{}
+	mi := &file_message_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeoverResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeoverResult) ProtoMessage() {}
+
+func (x *TakeoverResult) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeoverResult.ProtoReflect.Descriptor instead.
+func (*TakeoverResult) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *TakeoverResult) GetAccepted() []*FragmentCost {
+	if x != nil {
+		return x.Accepted
+	}
+	return nil
+}
+
+func (x *TakeoverResult) GetDeferred() []*FragmentCost {
+	if x != nil {
+		return x.Deferred
+	}
+	return nil
+}
+
+type FragmentCost struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Fragment uint64                 `protobuf:"fixed64,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	// byte_count is the file data that crosses the link with the fragment.
+	ByteCount     uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FragmentCost) Reset() {
+	*x = FragmentCost{}
+	mi := &file_message_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FragmentCost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FragmentCost) ProtoMessage() {}
+
+func (x *FragmentCost) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FragmentCost.ProtoReflect.Descriptor instead.
+func (*FragmentCost) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *FragmentCost) GetFragment() uint64 {
+	if x != nil {
+		return x.Fragment
+	}
+	return 0
+}
+
+func (x *FragmentCost) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // MoveOrder is the owner's durable record of a Move that no command waits for. It ends with the fragment's release.
 type MoveOrder struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -4200,7 +4380,7 @@ type MoveOrder struct {
 
 func (x *MoveOrder) Reset() {
 	*x = MoveOrder{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4212,7 +4392,7 @@ func (x *MoveOrder) String() string {
 func (*MoveOrder) ProtoMessage() {}
 
 func (x *MoveOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4225,7 +4405,7 @@ func (x *MoveOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOrder.ProtoReflect.Descriptor instead.
 func (*MoveOrder) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MoveOrder) GetDestinationSite() uint32 {
@@ -4259,7 +4439,7 @@ type CheckLoans struct {
 
 func (x *CheckLoans) Reset() {
 	*x = CheckLoans{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4271,7 +4451,7 @@ func (x *CheckLoans) String() string {
 func (*CheckLoans) ProtoMessage() {}
 
 func (x *CheckLoans) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4284,7 +4464,7 @@ func (x *CheckLoans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoans.ProtoReflect.Descriptor instead.
 func (*CheckLoans) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CheckLoans) GetFragments() []uint64 {
@@ -4306,7 +4486,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4318,7 +4498,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4511,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -4360,7 +4540,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4552,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4565,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -4424,7 +4604,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4436,7 +4616,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4449,7 +4629,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -4509,7 +4689,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4521,7 +4701,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4534,7 +4714,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -4583,7 +4763,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4595,7 +4775,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4608,7 +4788,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -4635,7 +4815,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +4827,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +4840,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -4680,7 +4860,7 @@ type CopyEntries struct {
 
 func (x *CopyEntries) Reset() {
 	*x = CopyEntries{}
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4692,7 +4872,7 @@ func (x *CopyEntries) String() string {
 func (*CopyEntries) ProtoMessage() {}
 
 func (x *CopyEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4705,7 +4885,7 @@ func (x *CopyEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyEntries.ProtoReflect.Descriptor instead.
 func (*CopyEntries) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{41}
+	return file_message_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CopyEntries) GetBatches() []*EntryBatch {
@@ -4727,7 +4907,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4739,7 +4919,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4752,7 +4932,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{42}
+	return file_message_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EntryBatch) GetCopy() *EntryCopy {
@@ -4788,7 +4968,7 @@ type EntryCopy struct {
 
 func (x *EntryCopy) Reset() {
 	*x = EntryCopy{}
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4800,7 +4980,7 @@ func (x *EntryCopy) String() string {
 func (*EntryCopy) ProtoMessage() {}
 
 func (x *EntryCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4813,7 +4993,7 @@ func (x *EntryCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryCopy.ProtoReflect.Descriptor instead.
 func (*EntryCopy) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{43}
+	return file_message_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *EntryCopy) GetDirectory() uint64 {
@@ -4874,7 +5054,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4886,7 +5066,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4899,7 +5079,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{44}
+	return file_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -4941,7 +5121,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4953,7 +5133,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4966,7 +5146,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{45}
+	return file_message_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -4986,7 +5166,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[46]
+	mi := &file_message_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4998,7 +5178,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[46]
+	mi := &file_message_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5011,7 +5191,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{46}
+	return file_message_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Row) GetKey() []byte {
@@ -5037,7 +5217,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[47]
+	mi := &file_message_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5049,7 +5229,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[47]
+	mi := &file_message_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5062,7 +5242,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{47}
+	return file_message_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -5087,7 +5267,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[48]
+	mi := &file_message_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5099,7 +5279,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[48]
+	mi := &file_message_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5112,7 +5292,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{48}
+	return file_message_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -5149,14 +5329,16 @@ type EnsurePathPinned struct {
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// is_renewal follows a change of directory. It asks for nothing unless the site owns directory or still needs its pin.
 	// directory may then also be a file that has a new name, whose directories are pinned.
-	IsRenewal     bool `protobuf:"varint,2,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsRenewal bool `protobuf:"varint,2,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// may_be_unused asks for nothing and has no reply. A child of directory has left the site, so its pin may be unused.
+	MayBeUnused   bool `protobuf:"varint,100,opt,name=may_be_unused,json=mayBeUnused,proto3" json:"may_be_unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnsurePathPinned) Reset() {
 	*x = EnsurePathPinned{}
-	mi := &file_message_proto_msgTypes[49]
+	mi := &file_message_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5168,7 +5350,7 @@ func (x *EnsurePathPinned) String() string {
 func (*EnsurePathPinned) ProtoMessage() {}
 
 func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[49]
+	mi := &file_message_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5181,7 +5363,7 @@ func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsurePathPinned.ProtoReflect.Descriptor instead.
 func (*EnsurePathPinned) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{49}
+	return file_message_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EnsurePathPinned) GetDirectory() uint64 {
@@ -5194,6 +5376,13 @@ func (x *EnsurePathPinned) GetDirectory() uint64 {
 func (x *EnsurePathPinned) GetIsRenewal() bool {
 	if x != nil {
 		return x.IsRenewal
+	}
+	return false
+}
+
+func (x *EnsurePathPinned) GetMayBeUnused() bool {
+	if x != nil {
+		return x.MayBeUnused
 	}
 	return false
 }
@@ -5213,7 +5402,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[50]
+	mi := &file_message_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5225,7 +5414,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[50]
+	mi := &file_message_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5238,7 +5427,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{50}
+	return file_message_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -5272,7 +5461,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[51]
+	mi := &file_message_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5284,7 +5473,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[51]
+	mi := &file_message_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5297,7 +5486,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{51}
+	return file_message_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -5382,7 +5571,7 @@ const file_message_proto_rawDesc = "" +
 	"\vcheck_loans\x187 \x01(\v2\x12.roamfs.CheckLoansH\x00R\n" +
 	"checkLoans\x12+\n" +
 	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
-	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\x9d\n" +
+	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xd1\n" +
 	"\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
@@ -5422,7 +5611,8 @@ const file_message_proto_rawDesc = "" +
 	"\fwrite_offset\x18n \x01(\x04R\vwriteOffset\x12!\n" +
 	"\fis_contended\x18o \x01(\bR\visContended\x12'\n" +
 	"\aentries\x18x \x03(\v2\r.roamfs.EntryR\aentries\x12/\n" +
-	"\vdescendants\x18y \x03(\v2\r.roamfs.GrantR\vdescendants\x12*\n" +
+	"\vdescendants\x18y \x03(\v2\r.roamfs.GrantR\vdescendants\x122\n" +
+	"\btakeover\x18d \x01(\v2\x16.roamfs.TakeoverResultR\btakeover\x12*\n" +
 	"\aresolve\x18\x96\x01 \x01(\v2\x0f.roamfs.ResolveR\aresolve\"F\n" +
 	"\x0eHandoffCursors\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x18\n" +
@@ -5659,11 +5849,23 @@ const file_message_proto_rawDesc = "" +
 	"\vsums_slices\x18\x82\x01 \x01(\bR\n" +
 	"sumsSlices\x12&\n" +
 	"\x0flists_all_locks\x18p \x01(\bR\rlistsAllLocks\x12)\n" +
-	"\adescent\x18x \x01(\x0e2\x0f.roamfs.DescentR\adescent\"u\n" +
+	"\adescent\x18x \x01(\x0e2\x0f.roamfs.DescentR\adescent\"\xa3\x01\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04waitJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"i\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\x12,\n" +
+	"\btakeover\x18d \x01(\v2\x10.roamfs.TakeoverR\btakeoverJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"I\n" +
+	"\bTakeover\x12\x1f\n" +
+	"\vbyte_budget\x18\x01 \x01(\x04R\n" +
+	"byteBudget\x12\x1c\n" +
+	"\tancestors\x18\x02 \x03(\x06R\tancestors\"t\n" +
+	"\x0eTakeoverResult\x120\n" +
+	"\baccepted\x18\x01 \x03(\v2\x14.roamfs.FragmentCostR\baccepted\x120\n" +
+	"\bdeferred\x18\x02 \x03(\v2\x14.roamfs.FragmentCostR\bdeferred\"I\n" +
+	"\fFragmentCost\x12\x1a\n" +
+	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\"i\n" +
 	"\tMoveOrder\x12)\n" +
 	"\x10destination_site\x18\x01 \x01(\rR\x0fdestinationSite\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12\x18\n" +
@@ -5730,11 +5932,12 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x12\x1f\n" +
 	"\vkeeps_inode\x18\x04 \x01(\bR\n" +
-	"keepsInode\"O\n" +
+	"keepsInode\"s\n" +
 	"\x10EnsurePathPinned\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x02 \x01(\bR\tisRenewal\"\x8e\x01\n" +
+	"is_renewal\x18\x02 \x01(\bR\tisRenewal\x12\"\n" +
+	"\rmay_be_unused\x18d \x01(\bR\vmayBeUnused\"\x8e\x01\n" +
 	"\fFindChildren\x12(\n" +
 	"\x05links\x18\x01 \x03(\v2\x12.roamfs.ParentLinkR\x05links\x12'\n" +
 	"\x0fignores_intents\x18\x02 \x01(\bR\x0eignoresIntents\x12+\n" +
@@ -5783,7 +5986,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_message_proto_goTypes = []any{
 	(Class)(0),               // 0: roamfs.Class
 	(Code)(0),                // 1: roamfs.Code
@@ -5822,57 +6025,60 @@ var file_message_proto_goTypes = []any{
 	(*FindReferences)(nil),   // 34: roamfs.FindReferences
 	(*Inspect)(nil),          // 35: roamfs.Inspect
 	(*Move)(nil),             // 36: roamfs.Move
-	(*MoveOrder)(nil),        // 37: roamfs.MoveOrder
-	(*CheckLoans)(nil),       // 38: roamfs.CheckLoans
-	(*AuditExtents)(nil),     // 39: roamfs.AuditExtents
-	(*ExtentClaim)(nil),      // 40: roamfs.ExtentClaim
-	(*Origin)(nil),           // 41: roamfs.Origin
-	(*Prepare)(nil),          // 42: roamfs.Prepare
-	(*QueryDecision)(nil),    // 43: roamfs.QueryDecision
-	(*Stage)(nil),            // 44: roamfs.Stage
-	(*CopyEntries)(nil),      // 45: roamfs.CopyEntries
-	(*EntryBatch)(nil),       // 46: roamfs.EntryBatch
-	(*EntryCopy)(nil),        // 47: roamfs.EntryCopy
-	(*Deliver)(nil),          // 48: roamfs.Deliver
-	(*Transfer)(nil),         // 49: roamfs.Transfer
-	(*Row)(nil),              // 50: roamfs.Row
-	(*PullMoves)(nil),        // 51: roamfs.PullMoves
-	(*RevokePin)(nil),        // 52: roamfs.RevokePin
-	(*EnsurePathPinned)(nil), // 53: roamfs.EnsurePathPinned
-	(*FindChildren)(nil),     // 54: roamfs.FindChildren
-	(*ChildLink)(nil),        // 55: roamfs.ChildLink
-	(*Pointer)(nil),          // 56: roamfs.Pointer
-	(*Load)(nil),             // 57: roamfs.Load
-	(*StoredWorkingSet)(nil), // 58: roamfs.StoredWorkingSet
-	(*Resolve)(nil),          // 59: roamfs.Resolve
-	(*SetPin)(nil),           // 60: roamfs.SetPin
-	(*Push)(nil),             // 61: roamfs.Push
-	(*Recover)(nil),          // 62: roamfs.Recover
-	(*LinkEstimate)(nil),     // 63: roamfs.LinkEstimate
-	(*TreeReply)(nil),        // 64: roamfs.TreeReply
-	(*RecoveryReply)(nil),    // 65: roamfs.RecoveryReply
-	(*Entry)(nil),            // 66: roamfs.Entry
-	(*Inode)(nil),            // 67: roamfs.Inode
-	(*SlicePatch)(nil),       // 68: roamfs.SlicePatch
-	(*Operation)(nil),        // 69: roamfs.Operation
-	(*CommitWrite)(nil),      // 70: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 71: roamfs.SetAttributes
-	(*Seal)(nil),             // 72: roamfs.Seal
-	(*FreezeTree)(nil),       // 73: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 74: roamfs.AddReferences
-	(*CaptureTree)(nil),      // 75: roamfs.CaptureTree
-	(*ChangeBatch)(nil),      // 76: roamfs.ChangeBatch
-	(*DetachChildren)(nil),   // 77: roamfs.DetachChildren
-	(*Lock)(nil),             // 78: roamfs.Lock
-	(*Extent)(nil),           // 79: roamfs.Extent
-	(*TransactionID)(nil),    // 80: roamfs.TransactionID
-	(*ParentLink)(nil),       // 81: roamfs.ParentLink
+	(*Takeover)(nil),         // 37: roamfs.Takeover
+	(*TakeoverResult)(nil),   // 38: roamfs.TakeoverResult
+	(*FragmentCost)(nil),     // 39: roamfs.FragmentCost
+	(*MoveOrder)(nil),        // 40: roamfs.MoveOrder
+	(*CheckLoans)(nil),       // 41: roamfs.CheckLoans
+	(*AuditExtents)(nil),     // 42: roamfs.AuditExtents
+	(*ExtentClaim)(nil),      // 43: roamfs.ExtentClaim
+	(*Origin)(nil),           // 44: roamfs.Origin
+	(*Prepare)(nil),          // 45: roamfs.Prepare
+	(*QueryDecision)(nil),    // 46: roamfs.QueryDecision
+	(*Stage)(nil),            // 47: roamfs.Stage
+	(*CopyEntries)(nil),      // 48: roamfs.CopyEntries
+	(*EntryBatch)(nil),       // 49: roamfs.EntryBatch
+	(*EntryCopy)(nil),        // 50: roamfs.EntryCopy
+	(*Deliver)(nil),          // 51: roamfs.Deliver
+	(*Transfer)(nil),         // 52: roamfs.Transfer
+	(*Row)(nil),              // 53: roamfs.Row
+	(*PullMoves)(nil),        // 54: roamfs.PullMoves
+	(*RevokePin)(nil),        // 55: roamfs.RevokePin
+	(*EnsurePathPinned)(nil), // 56: roamfs.EnsurePathPinned
+	(*FindChildren)(nil),     // 57: roamfs.FindChildren
+	(*ChildLink)(nil),        // 58: roamfs.ChildLink
+	(*Pointer)(nil),          // 59: roamfs.Pointer
+	(*Load)(nil),             // 60: roamfs.Load
+	(*StoredWorkingSet)(nil), // 61: roamfs.StoredWorkingSet
+	(*Resolve)(nil),          // 62: roamfs.Resolve
+	(*SetPin)(nil),           // 63: roamfs.SetPin
+	(*Push)(nil),             // 64: roamfs.Push
+	(*Recover)(nil),          // 65: roamfs.Recover
+	(*LinkEstimate)(nil),     // 66: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 67: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 68: roamfs.RecoveryReply
+	(*Entry)(nil),            // 69: roamfs.Entry
+	(*Inode)(nil),            // 70: roamfs.Inode
+	(*SlicePatch)(nil),       // 71: roamfs.SlicePatch
+	(*Operation)(nil),        // 72: roamfs.Operation
+	(*CommitWrite)(nil),      // 73: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 74: roamfs.SetAttributes
+	(*Seal)(nil),             // 75: roamfs.Seal
+	(*FreezeTree)(nil),       // 76: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 77: roamfs.AddReferences
+	(*CaptureTree)(nil),      // 78: roamfs.CaptureTree
+	(*ChangeBatch)(nil),      // 79: roamfs.ChangeBatch
+	(*DetachChildren)(nil),   // 80: roamfs.DetachChildren
+	(*Lock)(nil),             // 81: roamfs.Lock
+	(*Extent)(nil),           // 82: roamfs.Extent
+	(*TransactionID)(nil),    // 83: roamfs.TransactionID
+	(*ParentLink)(nil),       // 84: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	4,   // 0: roamfs.Message.from:type_name -> roamfs.Address
 	4,   // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,   // 2: roamfs.Message.class:type_name -> roamfs.Class
-	56,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	59,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	6,   // 4: roamfs.Message.reply:type_name -> roamfs.Reply
 	9,   // 5: roamfs.Message.read:type_name -> roamfs.Read
 	12,  // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
@@ -5880,112 +6086,116 @@ var file_message_proto_depIdxs = []int32{
 	32,  // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
 	35,  // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
 	36,  // 10: roamfs.Message.move:type_name -> roamfs.Move
-	57,  // 11: roamfs.Message.load:type_name -> roamfs.Load
-	58,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
+	60,  // 11: roamfs.Message.load:type_name -> roamfs.Load
+	61,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
 	11,  // 13: roamfs.Message.read_page:type_name -> roamfs.ReadPage
 	25,  // 14: roamfs.Message.node_heartbeat:type_name -> roamfs.NodeHeartbeat
 	27,  // 15: roamfs.Message.node_renewal:type_name -> roamfs.NodeRenewal
 	31,  // 16: roamfs.Message.recalls:type_name -> roamfs.Recalls
 	33,  // 17: roamfs.Message.probe:type_name -> roamfs.Probe
-	39,  // 18: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	42,  // 19: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	59,  // 20: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	43,  // 21: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	44,  // 22: roamfs.Message.stage:type_name -> roamfs.Stage
-	48,  // 23: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	51,  // 24: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	52,  // 25: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	53,  // 26: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
-	54,  // 27: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	60,  // 28: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	61,  // 29: roamfs.Message.push:type_name -> roamfs.Push
+	42,  // 18: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	45,  // 19: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	62,  // 20: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	46,  // 21: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	47,  // 22: roamfs.Message.stage:type_name -> roamfs.Stage
+	51,  // 23: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	54,  // 24: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	55,  // 25: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	56,  // 26: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
+	57,  // 27: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	63,  // 28: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	64,  // 29: roamfs.Message.push:type_name -> roamfs.Push
 	34,  // 30: roamfs.Message.find_references:type_name -> roamfs.FindReferences
 	19,  // 31: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	45,  // 32: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
-	47,  // 33: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
-	38,  // 34: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
-	62,  // 35: roamfs.Message.recover:type_name -> roamfs.Recover
+	48,  // 32: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
+	50,  // 33: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
+	41,  // 34: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
+	65,  // 35: roamfs.Message.recover:type_name -> roamfs.Recover
 	1,   // 36: roamfs.Reply.code:type_name -> roamfs.Code
-	56,  // 37: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	59,  // 37: roamfs.Reply.pointer:type_name -> roamfs.Pointer
 	10,  // 38: roamfs.Reply.grants:type_name -> roamfs.Grant
 	29,  // 39: roamfs.Reply.renewal:type_name -> roamfs.Renewal
 	3,   // 40: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	56,  // 41: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	55,  // 42: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	63,  // 43: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
-	58,  // 44: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	59,  // 41: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	58,  // 42: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	66,  // 43: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	61,  // 44: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
 	8,   // 45: roamfs.Reply.space:type_name -> roamfs.SiteSpace
 	7,   // 46: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	64,  // 47: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	65,  // 48: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	66,  // 49: roamfs.Reply.entries:type_name -> roamfs.Entry
+	67,  // 47: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	68,  // 48: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	69,  // 49: roamfs.Reply.entries:type_name -> roamfs.Entry
 	10,  // 50: roamfs.Reply.descendants:type_name -> roamfs.Grant
-	59,  // 51: roamfs.Reply.resolve:type_name -> roamfs.Resolve
-	67,  // 52: roamfs.Grant.inode:type_name -> roamfs.Inode
-	66,  // 53: roamfs.Grant.entries:type_name -> roamfs.Entry
-	68,  // 54: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
-	37,  // 55: roamfs.Grant.move_order:type_name -> roamfs.MoveOrder
-	14,  // 56: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	23,  // 57: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
-	13,  // 58: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	23,  // 59: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
-	23,  // 60: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
-	17,  // 61: roamfs.Mutation.create:type_name -> roamfs.Create
-	20,  // 62: roamfs.Mutation.link:type_name -> roamfs.Link
-	21,  // 63: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	22,  // 64: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	69,  // 65: roamfs.Mutation.update:type_name -> roamfs.Operation
-	18,  // 66: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	15,  // 67: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
-	16,  // 68: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
-	16,  // 69: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
-	70,  // 70: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	71,  // 71: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	67,  // 72: roamfs.Create.template:type_name -> roamfs.Inode
-	72,  // 73: roamfs.Publish.seal:type_name -> roamfs.Seal
-	14,  // 74: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	67,  // 75: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	73,  // 76: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	74,  // 77: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	75,  // 78: roamfs.TreeRequest.capture:type_name -> roamfs.CaptureTree
-	76,  // 79: roamfs.TreeRequest.change_batch:type_name -> roamfs.ChangeBatch
-	77,  // 80: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	66,  // 81: roamfs.Link.entry:type_name -> roamfs.Entry
-	66,  // 82: roamfs.Remove.entry:type_name -> roamfs.Entry
-	66,  // 83: roamfs.Rename.source:type_name -> roamfs.Entry
-	66,  // 84: roamfs.Rename.target:type_name -> roamfs.Entry
-	28,  // 85: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	26,  // 86: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
-	28,  // 87: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
-	30,  // 88: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	23,  // 89: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 90: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 91: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	78,  // 92: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	69,  // 93: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	78,  // 94: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	2,   // 95: roamfs.Inspect.descent:type_name -> roamfs.Descent
-	40,  // 96: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	79,  // 97: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	14,  // 98: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	13,  // 99: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	80,  // 100: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	41,  // 101: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	69,  // 102: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	23,  // 103: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	80,  // 104: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	40,  // 105: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	46,  // 106: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
-	47,  // 107: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
-	66,  // 108: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
-	50,  // 109: roamfs.Transfer.rows:type_name -> roamfs.Row
-	81,  // 110: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	66,  // 111: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	112, // [112:112] is the sub-list for method output_type
-	112, // [112:112] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	38,  // 51: roamfs.Reply.takeover:type_name -> roamfs.TakeoverResult
+	62,  // 52: roamfs.Reply.resolve:type_name -> roamfs.Resolve
+	70,  // 53: roamfs.Grant.inode:type_name -> roamfs.Inode
+	69,  // 54: roamfs.Grant.entries:type_name -> roamfs.Entry
+	71,  // 55: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
+	40,  // 56: roamfs.Grant.move_order:type_name -> roamfs.MoveOrder
+	14,  // 57: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	23,  // 58: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
+	13,  // 59: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	23,  // 60: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
+	23,  // 61: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
+	17,  // 62: roamfs.Mutation.create:type_name -> roamfs.Create
+	20,  // 63: roamfs.Mutation.link:type_name -> roamfs.Link
+	21,  // 64: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	22,  // 65: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	72,  // 66: roamfs.Mutation.update:type_name -> roamfs.Operation
+	18,  // 67: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	15,  // 68: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
+	16,  // 69: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
+	16,  // 70: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
+	73,  // 71: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	74,  // 72: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	70,  // 73: roamfs.Create.template:type_name -> roamfs.Inode
+	75,  // 74: roamfs.Publish.seal:type_name -> roamfs.Seal
+	14,  // 75: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	70,  // 76: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	76,  // 77: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	77,  // 78: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	78,  // 79: roamfs.TreeRequest.capture:type_name -> roamfs.CaptureTree
+	79,  // 80: roamfs.TreeRequest.change_batch:type_name -> roamfs.ChangeBatch
+	80,  // 81: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	69,  // 82: roamfs.Link.entry:type_name -> roamfs.Entry
+	69,  // 83: roamfs.Remove.entry:type_name -> roamfs.Entry
+	69,  // 84: roamfs.Rename.source:type_name -> roamfs.Entry
+	69,  // 85: roamfs.Rename.target:type_name -> roamfs.Entry
+	28,  // 86: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	26,  // 87: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
+	28,  // 88: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
+	30,  // 89: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	23,  // 90: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 91: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 92: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	81,  // 93: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	72,  // 94: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	81,  // 95: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	2,   // 96: roamfs.Inspect.descent:type_name -> roamfs.Descent
+	37,  // 97: roamfs.Move.takeover:type_name -> roamfs.Takeover
+	39,  // 98: roamfs.TakeoverResult.accepted:type_name -> roamfs.FragmentCost
+	39,  // 99: roamfs.TakeoverResult.deferred:type_name -> roamfs.FragmentCost
+	43,  // 100: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	82,  // 101: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	14,  // 102: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	13,  // 103: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	83,  // 104: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	44,  // 105: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	72,  // 106: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	23,  // 107: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	83,  // 108: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	43,  // 109: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	49,  // 110: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
+	50,  // 111: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
+	69,  // 112: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
+	53,  // 113: roamfs.Transfer.rows:type_name -> roamfs.Row
+	84,  // 114: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	69,  // 115: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	116, // [116:116] is the sub-list for method output_type
+	116, // [116:116] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -6063,7 +6273,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   52,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
