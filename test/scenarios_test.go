@@ -69,3 +69,10 @@ func TestBenchToolsRunAtBothSites(t *testing.T) {
 		t.Errorf("got results %+v, expected each program at both sites", results)
 	}
 }
+
+func TestBenchTakeoverMovesEachShotAndNoOther(t *testing.T) {
+	report := runFailureScenario[bench.Verdicts](t, "takeover", "link", "rsync", "rm", "--sites", "2", "--scale", "0.02", "--rtt", "60ms")
+	if len(report.Requirements) != 3 {
+		t.Errorf("got %+v, expected one target for each of 3 tools", report.Requirements)
+	}
+}

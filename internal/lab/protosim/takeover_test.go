@@ -85,7 +85,7 @@ func TestTakeoverEndsTheSourcesPinsOnlyAboveWhatHasLeft(t *testing.T) {
 			}
 		})
 		sim.runFor(10 * time.Second)
-		taken := append(path[1:], kept)
+		taken := slices.Concat(path[1:], []uint64{kept})
 		far.runTask(func() {
 			far.scheduler.RunAll(len(taken), func(index int) { far.requestTakeover(taken[index:index+1], 0, fragment.RootID) })
 		})
