@@ -29,7 +29,7 @@ With 3 racks, the busiest source is 1.74 times the mean. Only the 12 other nodes
 
 On real processes, 40 idle nodes use 0.60 cores instead of 0.45, and `status` takes 0.16 s instead of 0.06 (one run each). A process needs 10 ms to derive the initial map. Each node still sends each new map whole to each of its mounts.
 
-**The cost of spreading is real.** Three *simultaneous* disk losses destroy some data 24 times as often as on the ring, a smaller part each time. For *independent* failures the
+**The cost of spreading is real**, unless the nodes have [several disks](several-disks.md). Three *simultaneous* losses of whole nodes destroy some data 24 times as often as on the ring, a smaller part each time. For *independent* failures the
 window counts twice, since the second and the third must both fall into it: a rebuild 8 times as fast gains a factor of 64. Correlated failures are what racks are for. Two nodes that are down together now nearly always
 stop the saves to a few groups (6 of 2,048) until one returns or is replaced; on the ring that hit one pair in five, and about 5 of 256 groups.
 

@@ -53,3 +53,23 @@ One node receives all of it, so a disk of 3 TB takes up to 7 hours under constan
 
 Three ext4 file systems on loop devices, with `EXT4_IOC_SHUTDOWN` as the failure, under 128 KiB saves: the disk was offline after 0.2 and 1.0 s, could be unmounted, was refused as an empty mount point,
 and was online 0.9 s after its return and 0.7 s after a replacement was mounted. No save failed, no node restarted, and all files read back.
+
+Three nodes of three disks and a mount on 2 cores and one shared disk, beside other work. Two threads save and `fsync` 128 KiB, about 50 times a second in all, and a disk with files of 3 MiB is taken out:
+
+| p99 of saves during the repair / in the 10 s before, ms | 17.9/17.5 | 30.4/13.7 | 15.6/13.7 | 15.5/16.0 | 20.3/24.3 |
+|---|---|---|---|---|---|
+| Ratio | 1.0 | 2.2 | 1.1 | 1.0 | 0.8 |
+
+The repairs ran at 17 to 21 MiB/s. A sixth run ended with `ENOSPC`. Other programs had nearly filled the shared disk, and an unrelated simulation failed in the same minute; the free space of that moment was not recorded, and a repeat with less data did not show it.
+On the loop devices, with `fsck` and a test suite on the same cores, the ratio was 3.0.
+
+**Cost with one disk**: `bench regression` against the parent commit, 11 alternating rounds on 2 cores, gave ratios of 0.97 to 1.10 for saves and streams, with overlapping ranges. With several disks a put adds two `statfs` per disk.
+
+## Tests
+
+The invariant: a replica counts as durable only if it can be read, and a node never proves absent what one of its disks has had.
+
+- `TestSeededDiskFaults` exchanges, copies, breaks and returns the disks of one store; 60 seeds passed. Its first version checked the repair queue before a failure that `Reclaim` had just found was queued.
+- `TestDisksNodesAndRacksFailUnderLoad` does so with racks of real nodes during a drain; seeds 1 to 5 passed. `TestOfflineDiskProvesNothingAbsent` fails if an offline replica reads as not found.
+- `roamfs bench promises --clients 1 --groups 1 --profiles general` on 2 cores, with all eight disk faults, `node-wipe` and `node-rollback`: 19,157 operations, no violation and no error.
+  With `--seed 2 --faults rack-kill,rack-wipe,rack-rollback,rack-replace,node-drain,disk-unplug,disk-replace,disk-rollback,disk-misplace,metadata-wipe`, on 24 nodes: 19,697 operations, no violation and no error. The longest call took 6.5 s, in `rack-rollback`.
