@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -195,6 +196,8 @@ type ownerPoll struct {
 // It takes no lease, which would make a writer commit, or fence one that is paused.
 func (fs *fileSystem) watchOwners(ctx context.Context) {
 	var workingDirectories []uint64
+	// settled has the files that needed no correction at their mark. It is emptied after maxPollInterval, which removes closed ones.
+	settled, emptiedAt := map[uint64]kernelcache.CoverMark{}, clock.Now()
 	for polls := map[uint64]ownerPoll{}; clock.SleepFor(ctx, clock.GetTickDelay(minPollInterval)) == nil; {
 		remaining, isOpen := map[uint64]ownerPoll{}, map[uint64]bool{}
 		fs.files.addNodeIDs(isOpen)
@@ -203,11 +206,15 @@ func (fs *fileSystem) watchOwners(ctx context.Context) {
 			workingDirectories = fs.listWorkingDirectories()
 		}
 		fs.cache.AddAncestors(workingDirectories, isOpen)
+		if clock.Now().Sub(emptiedAt) > maxPollInterval {
+			settled, emptiedAt = map[uint64]kernelcache.CoverMark{}, clock.Now()
+		}
 		for nodeID := range isOpen {
 			id := fs.cache.GetFragmentID(nodeID)
-			if id == 0 || fragment.IsSealed(id) && !fragment.IsSealedRoot(id) {
+			if id == 0 || fragment.IsSealed(id) && !fragment.IsSealedRoot(id) || fs.cache.IsUnchangedSince(nodeID, settled[nodeID]) {
 				continue
 			}
+			mark := fs.cache.MarkCover(nodeID)
 			current, isKnown := fs.backend.GetCachedAttributes(id)
 			if fragment.IsSealed(id) || !isKnown && fs.backend.GetLeaseExpiry(id) == 0 { // The cached attributes of a sealed tree lack its name.
 				poll := polls[nodeID]
@@ -222,6 +229,8 @@ func (fs *fileSystem) watchOwners(ctx context.Context) {
 			}
 			if isKnown && !current.IsSealed && fs.cache.HasOtherOwners(nodeID, &current) {
 				fs.refreshPermissions(nodeID, current)
+			} else if isKnown && current.Expiry != 0 && mark != 0 {
+				settled[nodeID] = mark
 			}
 			if isKnown && fs.needsFollowing(nodeID, &current) {
 				_ = fs.followDirectory(nodeID, current, refreshTimeout) // The next round repeats it.

@@ -53,6 +53,7 @@ type Cache struct {
 	lastCallers [threadSlotCount]atomic.Uint64
 	// lookupStates is indexed by thread.
 	lookupStates *lru.Cache[uint32, lookupState]
+	leaseChecks  leaseChecks
 	dentries     dentryTable
 	slots        optionalSlots
 	stripes      [1 << stripeBits]stripe

@@ -80,21 +80,21 @@ func (cache *Cache) extendCover(file uint64, pages *pageState, expiry clock.Inst
 	pages.expiry = max(pages.expiry, expiry)
 	if checkAt := usableExpiry.Add(-expiryMargin); pages.checkAt == 0 || checkAt < pages.checkAt {
 		pages.checkAt = checkAt
-		startTimer(clock.GetTimerDuration(checkAt.Sub(now)), func() { cache.checkLease(file, checkAt) })
+		cache.scheduleLeaseCheck(file, pages, now)
 	}
 	return true
 }
 
-// checkLease revokes file unless its lease was renewed in time.
-func (cache *Cache) checkLease(file uint64, checkAt clock.Instant) {
-	var isDue, mustRevoke bool
+// checkLease reports whether file must be revoked, because its lease was not renewed in time.
+func (cache *Cache) checkLease(file uint64, checkAt clock.Instant) (mustRevoke bool) {
+	var isDue bool
 	cache.updateNode(file, func(node *node) {
 		if pages := &node.pages; pages.checkAt == checkAt {
 			pages.checkAt, isDue = 0, pages.userCount > 0 && pages.expiry != 0
 		}
 	})
 	if !isDue {
-		return
+		return false
 	}
 	invalidationCount := cache.invalidationCount.Load()
 	expiry := cache.backend.GetLeaseExpiry(file)
@@ -104,9 +104,7 @@ func (cache *Cache) checkLease(file uint64, checkAt clock.Instant) {
 			mustRevoke = pages.expiry <= getLeaseTime() || !cache.extendCover(file, pages, max(expiry, pages.expiry), invalidationCount)
 		}
 	})
-	if mustRevoke {
-		cache.revokeFile(file)
-	}
+	return mustRevoke
 }
 
 // revokeFile returns once the kernel uses none of the attributes, pages or size of file that it has now.
