@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`seal` no longer gives up after 5 minutes, so it blocks the changes of its source without a limit (S8). It takes 6 minutes.
 
-tokyo takes a snapshot of 9,000 small files of vancouver over a link of 20 Mbit/s, which needs about 450 s.
+tokyo seals 9,000 small files of vancouver over a link of 20 Mbit/s, which needs about 450 s.
 A save in the source, at its owner, must return when the timeout of docs/sealing.md has expired.
 --control leaves the link at 1,000 Mbit/s.
 """
@@ -26,7 +26,7 @@ def check_timeout(simulation):
     if not IS_CONTROL:
         simulation.run_command("link", "vancouver", "tokyo", "--mbit", "20")
     start_time = time.monotonic()
-    seal = start_roamfs("seal", f"{tokyo}/shot", "--as", f"{tokyo}/snapshot", timeout=900)
+    seal = start_roamfs("seal", f"{tokyo}/shot", timeout=900)
     time.sleep(5)
     save = concurrent.futures.ThreadPoolExecutor(1).submit(get_outcome, write_file, f"{vancouver}/shot/scene.usd", b"after")
     concurrent.futures.wait([save], SEAL_TIMEOUT_S + MARGIN_S)
