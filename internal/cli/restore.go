@@ -22,43 +22,126 @@ const (
 )
 
 func newRestoreCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "restore SNAPSHOT DIRECTORY",
-		Short: "Add the names of a snapshot that a directory lacks",
-		Long: `Give DIRECTORY each file and directory of SNAPSHOT whose name it lacks, and print those paths. Nothing that
-exists is changed, except that a file which is as in SNAPSHOT gets its missing hard links back. If DIRECTORY is
-absent, it becomes a writable copy of SNAPSHOT. Both are in one mount.
+	var overwrites bool
+	command := &cobra.Command{
+		Use:   "restore SNAPSHOT_PATH PATH [--overwrite]",
+		Short: "Bring back files and directories from a snapshot",
+		Long: `Give the directory PATH each file and directory below SNAPSHOT_PATH whose name it lacks, and print those paths.
+SNAPSHOT_PATH is a snapshot, or any directory or file in one. If PATH is absent, it becomes a writable copy.
+Both are in one mount. A site with a copy of the snapshot does not need its owner.
+
+Without --overwrite nothing that exists is changed, except that a file which is as in the snapshot gets its missing
+hard links back. With it, each file that differs from the snapshot is replaced too. An existing directory is never
+removed, and keeps its attributes.
 
 Each name appears with its whole content, owner and permissions, so an interrupted command can be repeated. It
-works in a directory ` + stagingPrefix + `* in or beside DIRECTORY, which you must delete if the command was killed.`,
-		Example: "  roamfs restore /studio/backups/work-monday /studio/shows/alpha/work",
-		Args:    cobra.ExactArgs(2),
+works in a directory ` + stagingPrefix + `* in or beside PATH, which you must delete if the command was killed.`,
+		Example: `  roamfs restore /studio/backups/work-monday /studio/shows/alpha/work
+  roamfs restore /studio/backups/work-monday/scene.usd /studio/shows/alpha/work/scene.usd --overwrite`,
+		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return restoreSnapshot(command, arguments[0], arguments[1])
+			ignoreBrokenPipes()
+			if !signal.Ignored(unix.SIGHUP) { // nohup ignores it.
+				ctx, stop := signal.NotifyContext(command.Context(), unix.SIGHUP)
+				defer stop() // It follows removeStaging, because both the shell and the kernel send the signal.
+				command.SetContext(ctx)
+			}
+			return (&restoration{command: command, overwrites: overwrites}).restorePath(arguments[0], arguments[1])
 		},
 	}
+	command.Flags().BoolVar(&overwrites, "overwrite", false, "also replace the files that differ from the snapshot")
+	return command
 }
 
-func restoreSnapshot(command *cobra.Command, snapshotPath, targetPath string) (err error) {
-	ignoreBrokenPipes()
-	ctx := command.Context()
-	if !signal.Ignored(unix.SIGHUP) { // nohup ignores it.
-		var stop context.CancelFunc
-		ctx, stop = signal.NotifyContext(ctx, unix.SIGHUP)
-		defer stop() // It follows removeStaging, because both the shell and the kernel send the signal.
-		command.SetContext(ctx)
+// restoration clones what differs into a staging directory, and renames it from there.
+type restoration struct {
+	command       *cobra.Command
+	overwrites    bool
+	plan          *restorePlan
+	restoredCount int
+}
+
+func (run *restoration) restorePath(sourcePath, targetPath string) (err error) {
+	sourcePath = resolveLinkToDirectory(sourcePath)
+	source, err := os.Lstat(sourcePath)
+	if err != nil {
+		return err
 	}
-	// parent gets the staging directory. It is the target, unless that is absent.
-	parent, err := os.OpenFile(targetPath, os.O_RDONLY|unix.O_DIRECTORY, 0)
-	isAbsent := errors.Is(err, os.ErrNotExist) && targetPath != ""
-	if isAbsent {
-		parentPath, _ := filepath.Split(strings.TrimRight(targetPath, "/"))
-		parent, err = os.OpenFile(parentPath+".", os.O_RDONLY|unix.O_DIRECTORY, 0)
+	target, err := os.OpenFile(targetPath, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	switch {
+	case err == nil && source.IsDir():
+		defer target.Close()
+		err = run.mergeDirectory(sourcePath, target)
+	case err == nil:
+		defer target.Close()
+		err = run.restoreName(sourcePath, source, targetPath+"/"+source.Name())
+	case errors.Is(err, os.ErrNotExist) && targetPath != "", errors.Is(err, unix.ENOTDIR) && !source.IsDir():
+		err = run.restoreName(sourcePath, source, targetPath)
 	}
 	if err != nil {
 		return err
 	}
+	fmt.Fprintf(run.command.ErrOrStderr(), "Restored %s.\n", english.Plural(run.restoredCount, "name", ""))
+	if len(run.plan.blockedPaths) > 0 {
+		return fmt.Errorf("%q is a directory, which the snapshot's file does not replace: %w", run.plan.blockedPaths, unix.EISDIR)
+	}
+	return nil
+}
+
+// resolveLinkToDirectory follows a link such as "latest". Any other link is restored as a link.
+func resolveLinkToDirectory(path string) string {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return path + "/."
+	}
+	return path
+}
+
+func (run *restoration) mergeDirectory(sourcePath string, target *os.File) (err error) {
+	ctx := run.command.Context()
+	if run.plan, err = planMerge(ctx, sourcePath, target, run.overwrites); err != nil || len(run.plan.paths) == 0 {
+		return err
+	}
+	return run.useStagedTree(sourcePath, target, true, func(staging *os.File) error {
+		if err := linkToSurvivors(ctx, staging, target, run.plan.isReplaced, run.command.ErrOrStderr()); err != nil {
+			return err
+		}
+		return run.moveStagedNames(staging, stagedTreeName, target, ".")
+	})
+}
+
+// restoreName restores a file, or a directory whose targetPath is absent.
+func (run *restoration) restoreName(sourcePath string, source os.FileInfo, targetPath string) error {
+	parentPath, targetName := filepath.Split(strings.TrimRight(targetPath, "/"))
+	parent, err := os.OpenFile(parentPath+".", os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
 	defer parent.Close()
+	if source.IsDir() {
+		run.plan = &restorePlan{paths: []string{""}}
+		return run.useStagedTree(sourcePath, parent, false, func(staging *os.File) error {
+			return run.moveName(staging, stagedTreeName, parent, targetName, false)
+		})
+	}
+	sourceParentPath, sourceName := filepath.Split(sourcePath)
+	if run.plan, err = planFile(run.command.Context(), sourceParentPath+".", sourceName, parent, targetName, run.overwrites); err != nil || len(run.plan.paths) == 0 {
+		return err
+	}
+	return run.useStagedTree(sourceParentPath+".", parent, false, func(staging *os.File) error {
+		tree, err := openDirectoryAt(staging, stagedTreeName)
+		if err != nil {
+			return err
+		}
+		defer tree.Close()
+		_ = tree.Chmod(0o700) // It stays in the staging directory. A rename reports a lack of permission.
+		return run.moveName(tree, sourceName, parent, targetName, run.plan.isReplaced[sourceName])
+	})
+}
+
+// useStagedTree calls use with a new directory in parent, whose entry stagedTreeName is a writable clone of the planned
+// paths below sourcePath. isMerged is that of control.UnsealParameters.
+func (run *restoration) useStagedTree(sourcePath string, parent *os.File, isMerged bool, use func(staging *os.File) error) (err error) {
+	ctx := run.command.Context()
 	resolvedPath, err := filepath.EvalSymlinks(parent.Name()) // filepath.Join would cancel ".." against a symbolic link.
 	if err != nil {
 		return err
@@ -74,40 +157,18 @@ func restoreSnapshot(command *cobra.Command, snapshotPath, targetPath string) (e
 		return err
 	}
 	defer staging.Close()
-	if err := cloneTree(command, snapshotPath, treePath, !isAbsent); err != nil {
+	seal := control.SealParameters{StagedPaths: run.plan.encodePaths()}
+	if seal.Snapshot, err = control.FindNewPath(ctx, treePath); err != nil {
 		return err
 	}
-	restoredCount := 0
-	reportName := func(path string) {
-		restoredCount++
-		fmt.Fprintf(command.OutOrStdout(), "restored %q\n", path)
-	}
-	if isAbsent {
-		if err := moveEntry(staging, stagedTreeName, parent, filepath.Base(targetPath)); err != nil {
-			return fmt.Errorf("restore %q: %w", targetPath, err)
-		}
-		reportName(targetPath)
-	} else if err := linkToSurvivors(ctx, staging, parent, command.ErrOrStderr()); err != nil {
-		return err
-	} else if err := addMissingNames(ctx, staging, stagedTreeName, parent, reportName); err != nil {
+	if _, err := control.Seal.Invoke(ctx, sourcePath, seal, newProgressPrinter(run.command)); err != nil {
 		return err
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "Restored %s.\n", english.Plural(restoredCount, "name", ""))
-	return nil
-}
-
-// cloneTree creates a writable tree at treePath that shares the extents of sourcePath, and that the caller can remove.
-// isMerged is that of control.UnsealParameters.
-func cloneTree(command *cobra.Command, sourcePath, treePath string, isMerged bool) error {
-	snapshot, err := control.FindNewPath(command.Context(), treePath)
-	if err != nil {
+	unseal := control.UnsealParameters{RequireRemovable: true, IsStaged: true, IsMerged: isMerged, Overwrites: run.overwrites}
+	if _, err := control.Unseal.Invoke(ctx, treePath, unseal, newProgressPrinter(run.command)); err != nil {
 		return err
 	}
-	if _, err := control.Seal.Invoke(command.Context(), sourcePath, control.SealParameters{Snapshot: snapshot}, newProgressPrinter(command)); err != nil {
-		return err
-	}
-	_, err = control.Unseal.Invoke(command.Context(), treePath, control.UnsealParameters{RequireRemovable: true, IsStaged: true, IsMerged: isMerged}, newProgressPrinter(command))
-	return err
+	return use(staging)
 }
 
 // removeStaging removes treePath, which may be absent or still sealed, and its parent.
@@ -127,20 +188,51 @@ func removeStaging(ctx context.Context, treePath string) error {
 	return os.RemoveAll(filepath.Dir(treePath))
 }
 
-// openDirectoryAt follows no symbolic link, by which a user could redirect root's restore.
 func openDirectoryAt(parent *os.File, name string) (*os.File, error) {
+	return openAt(parent, name, unix.O_RDONLY|unix.O_DIRECTORY)
+}
+
+// openAt follows no symbolic link, by which a user could redirect root's restore.
+func openAt(parent *os.File, name string, flags int) (*os.File, error) {
 	path := filepath.Join(parent.Name(), name)
-	descriptor, err := unix.Openat(int(parent.Fd()), name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	descriptor, err := unix.Openat(int(parent.Fd()), name, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, &os.PathError{Op: "open", Path: path, Err: err}
 	}
 	return os.NewFile(uintptr(descriptor), path), nil
 }
 
-// moveEntry replaces nothing. A directory gets another parent only if it is writable, so a read-only one is for that moment.
-func moveEntry(source *os.File, sourceName string, target *os.File, targetName string) error {
+// moveName moves one staged name into target, and prints its path. With isReplaced, it replaces anything but a directory.
+func (run *restoration) moveName(source *os.File, sourceName string, target *os.File, targetName string, isReplaced bool) error {
+	path := filepath.Join(target.Name(), targetName)
+	err := moveEntry(source, sourceName, target, targetName, unix.RENAME_NOREPLACE)
+	if isReplaced && errors.Is(err, unix.EEXIST) {
+		err = replaceEntry(source, sourceName, target, targetName)
+	}
+	if err != nil {
+		return fmt.Errorf("restore %q: %w", path, err)
+	}
+	run.restoredCount++
+	fmt.Fprintf(run.command.OutOrStdout(), "restored %q\n", path)
+	return nil
+}
+
+// replaceEntry cannot remove a directory that has entries, whatever happens to targetName meanwhile.
+func replaceEntry(source *os.File, sourceName string, target *os.File, targetName string) error {
+	err := moveEntry(source, sourceName, target, targetName, 0)
+	if !errors.Is(err, unix.ENOTDIR) {
+		return err
+	}
+	if err := unix.Unlinkat(int(target.Fd()), targetName, 0); err != nil { // No rename puts a directory in the place of a file.
+		return err
+	}
+	return moveEntry(source, sourceName, target, targetName, unix.RENAME_NOREPLACE)
+}
+
+// moveEntry is renameat2. A directory gets another parent only if it is writable, so a read-only one is for that moment.
+func moveEntry(source *os.File, sourceName string, target *os.File, targetName string, flags uint) error {
 	renameEntry := func() error {
-		return unix.Renameat2(int(source.Fd()), sourceName, int(target.Fd()), targetName, unix.RENAME_NOREPLACE)
+		return unix.Renameat2(int(source.Fd()), sourceName, int(target.Fd()), targetName, flags)
 	}
 	err := renameEntry()
 	if !errors.Is(err, unix.EACCES) {
@@ -158,8 +250,9 @@ func moveEntry(source *os.File, sourceName string, target *os.File, targetName s
 	return errors.Join(renameEntry(), moved.Chmod(info.Mode()))
 }
 
-// addMissingNames moves the entries of the directory sourceName in sourceParent to target, and descends where both have a directory.
-func addMissingNames(ctx context.Context, sourceParent *os.File, sourceName string, target *os.File, reportName func(path string)) error {
+// moveStagedNames moves the entries of the directory sourceName in sourceParent to target, and descends where both have a
+// directory. directoryPath is that of both within their trees.
+func (run *restoration) moveStagedNames(sourceParent *os.File, sourceName string, target *os.File, directoryPath string) error {
 	source, err := openDirectoryAt(sourceParent, sourceName)
 	if err != nil {
 		return err
@@ -171,20 +264,19 @@ func addMissingNames(ctx context.Context, sourceParent *os.File, sourceName stri
 		return err
 	}
 	for _, entry := range entries {
-		if err := ctx.Err(); err != nil {
+		if err := run.command.Context().Err(); err != nil {
 			return err
 		}
-		name, path := entry.Name(), filepath.Join(target.Name(), entry.Name())
-		switch err := moveEntry(source, name, target, name); {
+		name, path := entry.Name(), filepath.Join(directoryPath, entry.Name())
+		switch err := run.moveName(source, name, target, name, run.plan.isReplaced[path]); {
 		case err == nil:
-			reportName(path)
 		case errors.Is(err, unix.EROFS): // A sealed tree has survived whole.
 		case !errors.Is(err, unix.EEXIST):
-			return fmt.Errorf("restore %q: %w", path, err)
+			return err
 		case entry.IsDir():
 			child, err := openDirectoryAt(target, name)
 			if err == nil {
-				err = errors.Join(addMissingNames(ctx, source, name, child, reportName), child.Close())
+				err = errors.Join(run.moveStagedNames(source, name, child, path), child.Close())
 			} else if errors.Is(err, unix.ENOTDIR) {
 				err = nil
 			}

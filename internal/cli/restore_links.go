@@ -28,13 +28,15 @@ type linkRestorer struct {
 	staging, target  *os.Root
 	// linkPaths has the paths below stagedTreeName of each staged file with several names, by inode number.
 	linkPaths map[uint64][]string
-	warnings  io.Writer
+	// isReplaced has the paths of target that count as missing.
+	isReplaced map[string]bool
+	warnings   io.Writer
 }
 
 func getDescriptorPath(file *os.File) string { return fmt.Sprint("/proc/self/fd/", file.Fd()) }
 
-func linkToSurvivors(ctx context.Context, staging, target *os.File, warnings io.Writer) (err error) {
-	restorer := &linkRestorer{stagingDirectory: staging, linkPaths: map[uint64][]string{}, warnings: warnings}
+func linkToSurvivors(ctx context.Context, staging, target *os.File, isReplaced map[string]bool, warnings io.Writer) (err error) {
+	restorer := &linkRestorer{stagingDirectory: staging, linkPaths: map[uint64][]string{}, isReplaced: isReplaced, warnings: warnings}
 	if restorer.staging, err = os.OpenRoot(getDescriptorPath(staging)); err != nil {
 		return err
 	}
@@ -92,12 +94,14 @@ func (restorer *linkRestorer) linkMissingNames(ctx context.Context, paths []stri
 	for _, path := range paths {
 		_, err := restorer.target.Lstat(path)
 		switch errno, isErrno := errors.AsType[syscall.Errno](err); {
+		case restorer.isReplaced[path]:
+			missingPaths = append(missingPaths, path)
 		case err == nil:
 			survivingPaths = append(survivingPaths, path)
 		case errors.Is(err, os.ErrNotExist):
 			missingPaths = append(missingPaths, path)
 		case isErrno && !slices.Contains([]syscall.Errno{unix.ENOTDIR, unix.ELOOP, unix.ENAMETOOLONG, unix.EACCES}, errno):
-			return err // The other errors are about a directory of path, which addMissingNames skips or reports.
+			return err // The other errors are about a directory of path, which moveStagedNames skips or reports.
 		}
 	}
 	if len(missingPaths) == 0 || len(survivingPaths) == 0 {

@@ -26,9 +26,11 @@ const (
 // SealParameters are those of Seal.
 type SealParameters struct {
 	// Snapshot, if not nil, is the new name of the sealed tree, from FindNewPath.
-	Snapshot  *CanonicalPath `json:"snapshot,omitempty"`
-	CopySites []string       `json:"copy_sites"`
-	Wait      bool           `json:"wait"`
+	Snapshot *CanonicalPath `json:"snapshot,omitempty"`
+	// StagedPaths is that of sealedtree.SealOptions. Its elements need not be UTF-8.
+	StagedPaths [][]byte `json:"staged_paths,omitempty"`
+	CopySites   []string `json:"copy_sites"`
+	Wait        bool     `json:"wait"`
 }
 
 // UnsealParameters are those of Unseal.
@@ -36,9 +38,10 @@ type UnsealParameters struct {
 	Remove bool `json:"remove"`
 	// RequireRemovable fails unless the caller could delete all of the unsealed tree.
 	RequireRemovable bool `json:"require_removable,omitempty"`
-	// IsStaged states that the tree will be renamed into the parent of its parent. IsMerged is that of volume.RestoreTarget.
-	IsStaged bool `json:"is_staged,omitempty"`
-	IsMerged bool `json:"is_merged,omitempty"`
+	// IsStaged states that the tree will be renamed into the parent of its parent. IsMerged and Overwrites are those of volume.RestoreTarget.
+	IsStaged   bool `json:"is_staged,omitempty"`
+	IsMerged   bool `json:"is_merged,omitempty"`
+	Overwrites bool `json:"overwrites,omitempty"`
 }
 
 // CanonicalPath is a path from a mount point, without symbolic links.
@@ -130,6 +133,9 @@ func (call *Call) resolveSnapshotName(ctx context.Context, snapshot *CanonicalPa
 
 func (methods *placement) sealTree(ctx context.Context, call *Call, parameters SealParameters) (none struct{}, err error) {
 	request := volume.SealRequest{IsSnapshot: parameters.Snapshot != nil, Wait: parameters.Wait, Report: call.ReportProgress}
+	for _, path := range parameters.StagedPaths {
+		request.StagedPaths = append(request.StagedPaths, string(path))
+	}
 	if request.CopySites, err = methods.volume.GetConnection().GetConfig().FindSiteNumbers(parameters.CopySites); err != nil {
 		return none, err
 	}
@@ -169,7 +175,7 @@ func (methods *placement) unsealTree(ctx context.Context, call *Call, parameters
 		if len(steps) < 3 || parameters.Remove {
 			return none, fmt.Errorf("is_staged needs a tree in a subdirectory, and excludes remove: %w", syscall.EINVAL)
 		}
-		target := volume.RestoreTarget{Directory: steps[len(steps)-3].inode.ID, IsMerged: parameters.IsMerged}
+		target := volume.RestoreTarget{Directory: steps[len(steps)-3].inode.ID, IsMerged: parameters.IsMerged, Overwrites: parameters.Overwrites}
 		return none, methods.volume.UnsealForRestore(ctx, call.Caller, name, target, call.ReportProgress)
 	}
 	return none, methods.volume.Unseal(ctx, call.Caller, name, parameters.Remove, call.ReportProgress)

@@ -31,7 +31,9 @@ type SealRequest struct {
 	// Target is the name of Source or, with IsSnapshot, a free one.
 	Target     Name
 	IsSnapshot bool
-	CopySites  []uint32
+	// StagedPaths is that of sealedtree.SealOptions. It needs IsSnapshot.
+	StagedPaths []string
+	CopySites   []uint32
 	// Wait returns only when each copy is durable and its path pinned.
 	Wait bool
 	// Timeout does not include that wait. 0 means defaultSealTimeout.
@@ -46,7 +48,7 @@ func (volume *Volume) Seal(ctx context.Context, caller *pb.Credentials, request 
 	source, root := request.Source, request.Source.ID
 	options := sealedtree.SealOptions{
 		Source: source.ID, Mode: source.Mode, UID: source.UID, GID: source.GID,
-		Directory: request.Target.Directory, Name: request.Target.Name, IsInPlace: !request.IsSnapshot,
+		Directory: request.Target.Directory, Name: request.Target.Name, IsInPlace: !request.IsSnapshot, StagedPaths: request.StagedPaths,
 	}
 	for _, site := range request.CopySites {
 		if err := volume.validateSite(site); err != nil {
@@ -59,6 +61,8 @@ func (volume *Volume) Seal(ctx context.Context, caller *pb.Credentials, request 
 	switch {
 	case !fragment.IsDirectory(source.ID):
 		return fmt.Errorf("only a directory can be sealed: %w", syscall.ENOTDIR)
+	case !request.IsSnapshot && len(request.StagedPaths) > 0:
+		return fmt.Errorf("only a snapshot can have staged paths: %w", syscall.EINVAL)
 	case !request.IsSnapshot && fragment.IsSealedRoot(source.ID):
 		err = sealedtree.AddCopies(cluster, caller, root, options.CopySites)
 	case !request.IsSnapshot && source.IsSealed:

@@ -18,6 +18,8 @@ type RestoreTarget struct {
 	Directory uint64
 	// IsMerged is true if Directory corresponds to the tree's top directory, and gets only the names that it lacks, recursively.
 	IsMerged bool
+	// Overwrites is true if the tree's names also replace those of Directory, unless both are directories.
+	Overwrites bool
 }
 
 // UnsealForRestore is Unseal that gives each subtree which a held directory of target will get the hold and the owner of that directory.
@@ -107,10 +109,10 @@ func (volume *Volume) listHeldSubtrees(ctx context.Context, caller *pb.Credentia
 	}
 	for _, entry := range sourceListing.Entries {
 		switch existing := childByName[string(entry.Name)]; {
-		case existing == 0:
+		case existing == 0, target.Overwrites && !fragment.IsDirectory(existing):
 			addSubtree(entry.Child)
 		case fragment.IsDirectory(entry.Child) && fragment.IsDirectory(existing) && !fragment.IsSealed(existing):
-			descendants, err := volume.listHeldSubtrees(ctx, caller, entry.Child, RestoreTarget{Directory: existing, IsMerged: true})
+			descendants, err := volume.listHeldSubtrees(ctx, caller, entry.Child, RestoreTarget{Directory: existing, IsMerged: true, Overwrites: target.Overwrites})
 			if errors.Is(err, syscall.ESTALE) {
 				addSubtree(entry.Child)
 			} else if err != nil {

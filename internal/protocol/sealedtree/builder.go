@@ -26,6 +26,8 @@ type builder struct {
 	options SealOptions
 	draft   uint64
 	packer  *packer
+	// extentOrigins has the site from which the root's site fetches an extent that the manifest places there.
+	extentOrigins map[fragment.ExtentID]uint32
 	// captured is the source of a snapshot.
 	captured map[uint64]*capturedFragment
 
@@ -48,6 +50,7 @@ type builtNode struct {
 	sourceParents []uint64
 	// children has the ID of the node of each entry.
 	children []uint64
+	selected selection
 	// hasRemovedExtents states that the source names a removed site for some of its extents.
 	hasRemovedExtents bool
 }
@@ -71,7 +74,11 @@ func (build *builder) addNodeLocked(source uint64) *builtNode {
 
 // walkTree visits one level of the tree at a time.
 func (build *builder) walkTree() error {
-	build.addNodeLocked(build.options.Source).sourceParents = []uint64{build.options.Directory}
+	top := build.addNodeLocked(build.options.Source)
+	top.sourceParents = []uint64{build.options.Directory}
+	if build.options.isStaged() {
+		top.selected = newSelection(build.options.StagedPaths)
+	}
 	for visitedCount := 0; visitedCount < len(build.nodes); {
 		level := slices.Clone(build.nodes[visitedCount:])
 		visitedCount = len(build.nodes)
@@ -243,6 +250,7 @@ func (build *builder) fillNode(node *builtNode, source *pb.SealedNode) error {
 	if uid := build.options.Caller.GetUid(); uid != 0 && uid != node.Inode.Uid {
 		removePrivileges(node.Inode, true, true)
 	}
+	node.selected.filterEntries(node.SealedNode)
 	return build.addChildren(node)
 }
 
@@ -256,6 +264,7 @@ func (build *builder) addChildren(node *builtNode) error {
 		child := build.bySource[entry.Child]
 		if child == nil {
 			child = build.addNodeLocked(entry.Child)
+			child.selected = node.selected[string(entry.Name)]
 		}
 		child.links, child.sourceParents = append(child.links, &pb.ParentLink{Directory: node.id, Name: entry.Name}), append(child.sourceParents, node.source)
 		node.children = append(node.children, child.id)

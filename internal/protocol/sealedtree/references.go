@@ -21,7 +21,13 @@ func (build *builder) assignExtentSites() error {
 	for _, node := range build.nodes {
 		for _, extent := range listNodeExtents(node.SealedNode) {
 			site, source, id := extent.Site, fragment.GetFragmentID(node.source), fragment.GetExtentID(extent)
-			if remainingSites&(1<<site) == 0 {
+			switch isRemoved := remainingSites&(1<<site) == 0; {
+			case build.options.isStaged():
+				if !isRemoved {
+					build.extentOrigins[id] = site
+				}
+				site, node.hasRemovedExtents = fragment.GetHome(build.draft), node.hasRemovedExtents || isRemoved
+			case isRemoved:
 				if node.hasRemovedExtents = true; keepers[source] == 0 {
 					keeper, err := build.findKeeper(source, remainingSites)
 					if keepers[source] = keeper; err != nil {

@@ -31,7 +31,12 @@ type SealOptions struct {
 	IsInPlace bool
 	// CopySites is a bit set. Seal adds a site if the tree would not be at two otherwise.
 	CopySites uint32
+	// StagedPaths, unless it is empty, makes a snapshot that a restore will unseal. That has only these paths below Source, and
+	// belongs with all its extents to the mount's site. So it needs no other site if that has a copy of Source.
+	StagedPaths []string
 }
+
+func (options SealOptions) isStaged() bool { return len(options.StagedPaths) > 0 }
 
 // Seal publishes a sealed tree with the content of options.Source and returns its root. The sites finish
 // the copies by themselves. The caller has checked that the user may change the name.
@@ -56,7 +61,11 @@ func isSourceLoss(err error) bool {
 
 func attemptSeal(cluster Cluster, options SealOptions, mayUseBase bool) (root uint64, err error) {
 	template := &pb.Inode{Mode: options.Mode, Uid: options.UID, Gid: options.GID, Seal: new(pb.Seal)}
-	draft, earlierSnapshots, err := createDraft(cluster, options.Caller, fragment.GetFragmentID(options.Source), template, !options.IsInPlace)
+	request := &pb.TreeRequest{
+		Credentials: options.Caller, Kind: &pb.TreeRequest_CreateDraft{CreateDraft: template},
+		IsSnapshot: !options.IsInPlace && !options.isStaged(), IsLocal: options.isStaged(),
+	}
+	draft, earlierSnapshots, err := createDraft(cluster, fragment.GetFragmentID(options.Source), request)
 	if err != nil {
 		return 0, err
 	}
@@ -67,6 +76,8 @@ func attemptSeal(cluster Cluster, options SealOptions, mayUseBase bool) (root ui
 		earlierSnapshots = nil
 	}
 	build.packer = newPacker(cluster, draft, loadBase(cluster, options.Caller, draft, earlierSnapshots))
+	build.extentOrigins = map[fragment.ExtentID]uint32{}
+	maps.Copy(build.extentOrigins, build.packer.base.packSites)
 	seal, err := build.prepareSeal()
 	if err != nil {
 		return 0, err
@@ -95,9 +106,8 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 	batches := batchReferences(extents, build.draft, 0)
 	for _, batch := range batches {
 		for _, reference := range batch.References {
-			// The root's site may have to fetch the new packs from the mount's, and the shared ones from that of the base.
-			site := build.packer.base.packSites[fragment.GetExtentID(reference.Extent)]
-			if reference.Extent.ClaimFile == build.draft {
+			site := build.extentOrigins[fragment.GetExtentID(reference.Extent)]
+			if reference.Extent.ClaimFile == build.draft { // The root's site may have to fetch the packs from the mount's.
 				site = build.cluster.GetSite()
 			}
 			if site != 0 {
@@ -141,9 +151,8 @@ func (build *builder) thawFragments() {
 	})
 }
 
-// createDraft creates a draft in the shard of source: at the owner of source if it will be sealed, and otherwise at the mount's site.
-func createDraft(cluster Cluster, caller *pb.Credentials, source uint64, template *pb.Inode, isSnapshot bool) (draft uint64, earlierSnapshots []uint64, err error) {
-	request := &pb.TreeRequest{Credentials: caller, Kind: &pb.TreeRequest_CreateDraft{CreateDraft: template}, IsSnapshot: isSnapshot}
+// createDraft creates a draft in the shard of source: at the owner of source if it will be sealed, unless request is local, and otherwise at the mount's site.
+func createDraft(cluster Cluster, source uint64, request *pb.TreeRequest) (draft uint64, earlierSnapshots []uint64, err error) {
 	reply, err := callTree(cluster, source, pb.Class_CLASS_DEMAND, request)
 	return reply.GetCreated(), reply.GetFragments(), err
 }

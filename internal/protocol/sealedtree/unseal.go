@@ -73,7 +73,8 @@ func Unseal(cluster Cluster, caller *pb.Credentials, directory uint64, name stri
 	if err != nil {
 		return nil, err
 	}
-	draft, _, err := createDraft(cluster, caller, root, &pb.Inode{Mode: ownerAccess, Uid: top.Inode.Uid, Gid: top.Inode.Gid}, false)
+	template := &pb.Inode{Mode: ownerAccess, Uid: top.Inode.Uid, Gid: top.Inode.Gid}
+	draft, _, err := createDraft(cluster, root, &pb.TreeRequest{Credentials: caller, Kind: &pb.TreeRequest_CreateDraft{CreateDraft: template}})
 	if err != nil {
 		return nil, err
 	}

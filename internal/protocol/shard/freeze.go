@@ -53,7 +53,7 @@ func (sealer *sealer) serveCreateDraft(request *pb.Message, template *pb.Inode) 
 		sealer.registry.enrollHolder(getHolder(request.From)) // Only a registered mount can keep an orphan.
 		template.Writer = &pb.Writer{Mount: request.From.Mount}
 	}
-	if template.Seal == nil {
+	if template.Seal == nil || request.GetTreeRequest().IsLocal {
 		return sealer.createDraft(request)
 	}
 	return sealer.locator.serveRouted(request, sealer.createDraft, sealer.locator.relayToOwner)

@@ -2752,7 +2752,9 @@ type TreeRequest struct {
 	// counts_replicas makes ensure_copy and count_pending count instead the extents that lack any of their replicas.
 	CountsReplicas bool `protobuf:"varint,30,opt,name=counts_replicas,json=countsReplicas,proto3" json:"counts_replicas,omitempty"`
 	// is_snapshot makes create_draft add the draft to Inode.snapshots of Message.fragment, and list the others in Reply.fragments.
-	IsSnapshot    bool `protobuf:"varint,31,opt,name=is_snapshot,json=isSnapshot,proto3" json:"is_snapshot,omitempty"`
+	IsSnapshot bool `protobuf:"varint,31,opt,name=is_snapshot,json=isSnapshot,proto3" json:"is_snapshot,omitempty"`
+	// is_local makes create_draft put a sealed root at the mount's site.
+	IsLocal       bool `protobuf:"varint,32,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2928,6 +2930,13 @@ func (x *TreeRequest) GetCountsReplicas() bool {
 func (x *TreeRequest) GetIsSnapshot() bool {
 	if x != nil {
 		return x.IsSnapshot
+	}
+	return false
+}
+
+func (x *TreeRequest) GetIsLocal() bool {
+	if x != nil {
+		return x.IsLocal
 	}
 	return false
 }
@@ -5743,7 +5752,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1a\n" +
 	"\breplaced\x18\x03 \x01(\x06R\breplaced\x12\x14\n" +
 	"\x05draft\x18\x04 \x01(\x06R\x05draft\x12 \n" +
-	"\x04seal\x18\x05 \x01(\v2\f.roamfs.SealR\x04seal\"\xd1\x05\n" +
+	"\x04seal\x18\x05 \x01(\v2\f.roamfs.SealR\x04seal\"\xec\x05\n" +
 	"\vTreeRequest\x125\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x122\n" +
 	"\fcreate_draft\x18\x02 \x01(\v2\r.roamfs.InodeH\x00R\vcreateDraft\x12,\n" +
@@ -5763,7 +5772,8 @@ const file_message_proto_rawDesc = "" +
 	"\rcount_pending\x18\x14 \x01(\x06H\x00R\fcountPending\x12'\n" +
 	"\x0fcounts_replicas\x18\x1e \x01(\bR\x0ecountsReplicas\x12\x1f\n" +
 	"\vis_snapshot\x18\x1f \x01(\bR\n" +
-	"isSnapshotB\x06\n" +
+	"isSnapshot\x12\x19\n" +
+	"\bis_local\x18  \x01(\bR\aisLocalB\x06\n" +
 	"\x04kind\"I\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +

@@ -898,6 +898,7 @@ func (m *TreeRequest) CloneVT() *TreeRequest {
 	r.Credentials = m.Credentials.CloneVT()
 	r.CountsReplicas = m.CountsReplicas
 	r.IsSnapshot = m.IsSnapshot
+	r.IsLocal = m.IsLocal
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isTreeRequest_Kind }).CloneVT()
 	}
@@ -4752,6 +4753,18 @@ func (m *TreeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.IsLocal {
+		i--
+		if m.IsLocal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsSnapshot {
 		i--
 		if m.IsSnapshot {
@@ -8582,6 +8595,9 @@ func (m *TreeRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsSnapshot {
+		n += 3
+	}
+	if m.IsLocal {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -15937,6 +15953,26 @@ func (m *TreeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSnapshot = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLocal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLocal = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeBatch", wireType)
@@ -27563,6 +27599,26 @@ func (m *TreeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSnapshot = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLocal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLocal = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChangeBatch", wireType)
