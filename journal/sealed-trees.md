@@ -1,5 +1,7 @@
 # Sealed trees
 
+Snapshots no longer freeze their source: see [live-snapshots.md](live-snapshots.md).
+
 ## Problem
 
 Every cached answer needs a lease, so a site that is cut off cannot start software or open assets that it has on its
