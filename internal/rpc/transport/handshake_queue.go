@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
@@ -18,7 +20,10 @@ const (
 	// nodeProtocol is an ALPN name that nodes offer, and that is never selected. It is not authenticated, and only skips the queue.
 	nodeProtocol = "roamfs-node"
 	// The queued handshakes get one in handshakeCoreDivisor of the cores.
-	handshakeCoreDivisor = 4
+	handshakeCoreDivisor = 2
+	// maxHandshakeDelay covers the elections. A client cannot tell a longer wait from a failure, and on a saturated node the few
+	// goroutines with a slot would get too small a share.
+	maxHandshakeDelay = time.Second
 )
 
 // handshakeQueue admits the key exchanges of clients in their order. Go has no priorities, so the thousands that follow a node's
@@ -41,11 +46,11 @@ func (endpoint *Endpoint) addHandshakeQueue(config *tls.Config, buffered *socket
 		if slices.Contains(hello.SupportedProtos, nodeProtocol) {
 			return getConfig(hello)
 		}
-		if err := slots.Acquire(hello.Context(), 1); err != nil {
-			return nil, err
+		ctx, cancel := context.WithTimeout(hello.Context(), maxHandshakeDelay)
+		defer cancel()
+		if slots.Acquire(ctx, 1) == nil {
+			buffered.beforeHandshakeWrite = sync.OnceFunc(func() { slots.Release(1) })
 		}
-		buffered.beforeHandshakeWrite = sync.OnceFunc(func() { slots.Release(1) })
-		// A client that waits makes further attempts, and closes them when one has succeeded.
 		if buffered.isClosedByPeer() {
 			return nil, fmt.Errorf("the client has left the queue of handshakes: %w", io.EOF)
 		}
