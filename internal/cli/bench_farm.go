@@ -21,8 +21,8 @@ read it and save frames by rename, with Zipf popularity. The stages are:
   node-kill    a node is killed
   hung-reader  a node is killed, and a client that has read another tree is paused
   restart      all nodes are killed and started
-  overload     each client saves with four threads, as fast as it can
   vanish       a quarter of the clients, with unsaved files, are killed or paused
+  overload     each client saves with four threads, as fast as it can
 
 Every save that has returned is read back at the end.`,
 		Example: `  roamfs bench farm

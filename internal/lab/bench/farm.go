@@ -23,8 +23,9 @@ const (
 	// minFarmProcessCount lets a quarter of the processes vanish in two ways.
 	minFarmProcessCount  = 8
 	maxClientsPerProcess = 25
-	// settlingDelay lets the work that follows a load end, before an idle time is measured.
+	// settlingDelay precedes each stage. idleDelay also lets the clients store their working sets, and the nodes their rows.
 	settlingDelay = 3 * time.Second
+	idleDelay     = 7 * time.Second
 	// farmFaultDelay is the time from the start of a stage to its fault.
 	farmFaultDelay  = time.Second
 	farmThreadCount = 64
@@ -57,6 +58,8 @@ type FarmStage struct {
 	Name  string      `json:"name"`
 	Reads LoadSummary `json:"reads"`
 	Saves LoadSummary `json:"saves"`
+	// PeakCoreCount is what the whole machine used in the busiest second. If that is all cores, the times are those of the machine.
+	PeakCoreCount float64 `json:"peak_cores"`
 }
 
 func (s FarmStage) getLongestCall() time.Duration {
@@ -72,10 +75,10 @@ func (s FarmStage) sumOutcomes() Outcomes {
 // PrintTable writes the report as text.
 func (r *FarmReport) PrintTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "STAGE\tREADS\tP99 MS\tMAX MS\tSAVES\tP99 MS\tMAX MS\tREFUSED")
+	fmt.Fprintln(table, "STAGE\tREADS\tP99 MS\tMAX MS\tSAVES\tP99 MS\tMAX MS\tREFUSED\tPEAK CORES")
 	for _, stage := range r.Stages {
-		fmt.Fprintf(table, "%s\t%d\t%.0f\t%.0f\t%d\t%.0f\t%.0f\t%d\n", stage.Name, stage.Reads.Succeeded, stage.Reads.P99Millis, stage.Reads.MaxMillis,
-			stage.Saves.Succeeded, stage.Saves.P99Millis, stage.Saves.MaxMillis, stage.sumOutcomes().Refused)
+		fmt.Fprintf(table, "%s\t%d\t%.0f\t%.0f\t%d\t%.0f\t%.0f\t%d\t%.0f\n", stage.Name, stage.Reads.Succeeded, stage.Reads.P99Millis, stage.Reads.MaxMillis,
+			stage.Saves.Succeeded, stage.Saves.P99Millis, stage.Saves.MaxMillis, stage.sumOutcomes().Refused, stage.PeakCoreCount)
 	}
 	fmt.Fprintln(table)
 	return errors.Join(table.Flush(), r.Verdicts.PrintTable(output))
@@ -86,6 +89,8 @@ type farmRun struct {
 	options FarmOptions
 	report  *FarmReport
 	nodes   []string
+	// stopMeter ends the measurement of the current stage's FarmStage.PeakCoreCount.
+	stopMeter func() (float64, error)
 	// processes has all that were started, and workers those that take part in the load: the mounts' first.
 	processes, workers []*farmProcess
 }
@@ -100,8 +105,8 @@ var farmStages = []struct {
 	{"node-kill", (*farmRun).measureNodeKill},
 	{"hung-reader", (*farmRun).measureHungReader},
 	{"restart", (*farmRun).measureRestart},
-	{"overload", (*farmRun).measureOverload},
 	{"vanish", (*farmRun).measureVanishing},
+	{"overload", (*farmRun).measureOverload},
 }
 
 // ListFarmStages returns the valid elements of FarmOptions.Stages.
@@ -169,8 +174,10 @@ func (r *farmRun) runStages(ctx context.Context) error {
 		}
 		sleepUntil(ctx, time.Now().Add(settlingDelay))
 		r.reportProgress("Running the stage %s", stage.name)
-		if err := stage.run(r, ctx, stage.name); err != nil {
-			return fmt.Errorf("stage %s: %w", stage.name, err)
+		r.stopMeter = startPeakCoreMeter(ctx)
+		err = stage.run(r, ctx, stage.name)
+		if _, meterErr := r.stopMeter(); err != nil || meterErr != nil {
+			return fmt.Errorf("stage %s: %w", stage.name, errors.Join(err, meterErr))
 		}
 	}
 	return nil
@@ -211,13 +218,19 @@ func (r *farmRun) startWorkers(ctx context.Context) error {
 		configs = append(configs, farmWorkerConfig{ClientCount: (clientCount + index) / processCount})
 	}
 	for _, config := range configs {
-		process, err := r.startProcess(ctx, config)
-		if err != nil {
+		if err := r.addWorker(ctx, config); err != nil {
 			return err
 		}
-		r.workers = append(r.workers, process)
 	}
 	return nil
+}
+
+func (r *farmRun) addWorker(ctx context.Context, config farmWorkerConfig) error {
+	process, err := r.startProcess(ctx, config)
+	if err == nil {
+		r.workers = append(r.workers, process)
+	}
+	return err
 }
 
 // runUnderLoad calls injectFault, which may remove workers, after farmFaultDelay of the load.
@@ -236,7 +249,8 @@ func (r *farmRun) runUnderLoad(ctx context.Context, name string, injectFault fun
 
 func (r *farmRun) finishStage(name string, action farmAction) (FarmStage, error) {
 	reads, saves, err := runFarmAction(action, r.workers...)
-	stage := FarmStage{name, reads.LoadSummary, saves.LoadSummary}
+	peakCoreCount, _ := r.stopMeter() // runStages reports its error.
+	stage := FarmStage{name, reads.LoadSummary, saves.LoadSummary, peakCoreCount}
 	r.report.Stages = append(r.report.Stages, stage)
 	return stage, err
 }
@@ -249,6 +263,7 @@ func (r *farmRun) addStallTarget(stage FarmStage, limit time.Duration) {
 }
 
 func (r *farmRun) measureIdleCost(ctx context.Context, name string) error {
+	sleepUntil(ctx, time.Now().Add(idleDelay))
 	usage, err := r.measureUsage(func() error { return clock.SleepFor(ctx, r.options.StageDuration) })
 	if err == nil {
 		coreCount := usage.Nodes.getCoreCount()
@@ -316,10 +331,11 @@ func (r *farmRun) measureOverload(_ context.Context, name string) error {
 	return err
 }
 
-// measureVanishing ends a quarter of the processes of Go clients, which have unsaved files. Every second one is paused instead of killed.
+// measureVanishing ends a quarter of the processes of Go clients, which have unsaved files. Every second one is paused
+// instead of killed. New ones then take their place.
 func (r *farmRun) measureVanishing(ctx context.Context, name string) error {
 	survivorCount := len(r.workers) - (len(r.workers)-r.options.MountCount)/4
-	victims := r.workers[survivorCount:]
+	victims := slices.Clone(r.workers[survivorCount:])
 	if _, _, err := runFarmAction(actionWriteLogs, victims...); err != nil {
 		return err
 	}
@@ -337,6 +353,10 @@ func (r *farmRun) measureVanishing(ctx context.Context, name string) error {
 	r.addStallTarget(stage, maxVanishingStall)
 	r.report.addTarget(fmt.Sprintf("%s: no call of ls -l takes over %s", name, maxVanishingStall), longestCall <= maxVanishingStall,
 		"%.2f s; %.2f s for %d unsaved files", longestCall.Seconds(), longestListing.Seconds(), unsavedFileCount)
+	for index := 0; index < len(victims) && err == nil; index++ {
+		victims[index].killProcess()
+		err = r.addWorker(ctx, farmWorkerConfig{ClientCount: victims[index].ClientCount})
+	}
 	return err
 }
 

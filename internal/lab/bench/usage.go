@@ -1,11 +1,13 @@
 package bench
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 )
@@ -119,4 +121,31 @@ func (e *environment) measureUsage(run func() error) (*SimulationUsage, error) {
 		group.MaxCPUPercent, group.MaxResidentMiB = max(group.MaxCPUPercent, cpuPercent), max(group.MaxResidentMiB, residentMiB)
 	}
 	return usage, err
+}
+
+// startPeakCoreMeter samples the busy cores of the whole machine each second. stop returns their maximum, and may be called again.
+func startPeakCoreMeter(ctx context.Context) (stop func() (float64, error)) {
+	ctx, cancel := context.WithCancel(ctx)
+	var sampling errgroup.Group
+	var peakCoreCount float64
+	sampling.Go(func() error {
+		proc, err := procfs.NewDefaultFS()
+		var previousSeconds float64
+		for previousTime := (time.Time{}); err == nil && sleepUntil(ctx, previousTime.Add(time.Second)); {
+			var stat procfs.Stat
+			stat, err = proc.Stat()
+			cpu, now := stat.CPUTotal, time.Now()
+			busySeconds := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+			if !previousTime.IsZero() {
+				peakCoreCount = max(peakCoreCount, (busySeconds-previousSeconds)/now.Sub(previousTime).Seconds())
+			}
+			previousSeconds, previousTime = busySeconds, now
+		}
+		return err
+	})
+	return func() (float64, error) {
+		cancel()
+		err := sampling.Wait()
+		return roundValue(peakCoreCount), err
+	}
 }

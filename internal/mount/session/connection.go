@@ -30,6 +30,8 @@ const (
 	// A periodic heartbeat waits for the next multiple of heartbeatAlignment on the wall clock. Those of all mounts then reach a node
 	// in bursts, which share its wake-ups and find their code and data in its caches. A wrong clock costs only CPU time.
 	heartbeatAlignment = 50 * time.Millisecond
+	// unusedHeartbeatAlignment applies while no call waits for a renewal.
+	unusedHeartbeatAlignment = 250 * time.Millisecond
 	// resetAckDelay lets the answers to all new leaders of a node share a packet.
 	resetAckDelay = 2 * time.Millisecond
 	// laneHeartbeat carries the periodic heartbeats and copies of probes. Behind the replies to a busy
@@ -153,7 +155,11 @@ func (connection *Connection) sendMessage(node uint32, message *pb.Message) {
 	}
 	lane, maxDelay := transport.LaneControl, time.Duration(0)
 	if message.IsPeriodic {
-		lane, maxDelay = laneHeartbeat, heartbeatAlignment-time.Duration(clock.GetWallTime().UnixNano())%heartbeatAlignment
+		alignment := heartbeatAlignment
+		if message.GetNodeHeartbeat().GetIsUnused() {
+			alignment = unusedHeartbeatAlignment
+		}
+		lane, maxDelay = laneHeartbeat, alignment-time.Duration(clock.GetWallTime().UnixNano())%alignment
 	} else if ack := message.GetRecallAck(); ack != nil && len(ack.Recalls) == 0 {
 		maxDelay = resetAckDelay
 	}

@@ -42,13 +42,8 @@ func (round *heartbeatRound) addShard(node, shard uint32, usage []*pb.Usage) {
 	}
 }
 
-// isRoundSkipped halves the heartbeats of a mount that has used no lease for lease.Duration. Nothing below it then
-// relies on one, and its next call still finds at least half of each lease left.
-func (session *Session) isRoundSkipped(now clock.Instant) bool {
-	session.hasSkippedRound = !session.hasSkippedRound && session.isUnused(now)
-	return session.hasSkippedRound
-}
-
+// isUnused reports whether the mount has used no lease for lease.Duration. Nothing below it then relies on one, so it skips every
+// second round of heartbeats. Its next call still finds at least half of each lease left.
 func (session *Session) isUnused(now clock.Instant) bool {
 	for shard := range session.iterateShards {
 		shard.mutex.Lock()
@@ -64,9 +59,9 @@ func (session *Session) isUnused(now clock.Instant) bool {
 // isRelay is true for a session that has no connections of its own, and therefore sends no pb.NodeHeartbeat.
 func (session *Session) isRelay() bool { return session.address.Mount > lease.MaxMountID }
 
-func (session *Session) sendNodeHeartbeats(round *heartbeatRound) {
+func (session *Session) sendNodeHeartbeats(current tick, round *heartbeatRound) {
 	for _, heartbeat := range round.nodes {
-		heartbeat.IsBusy = round.isBusy
+		heartbeat.IsBusy, heartbeat.IsUnused = round.isBusy, current.isUnused
 		session.env.Send(heartbeat.node, &pb.Message{
 			From: session.address, To: &pb.Address{Site: session.address.Site}, RequestId: session.lastRequestID.Add(1),
 			SentAtNs: int64(session.env.Now()), IsPeriodic: true, Body: &pb.Message_NodeHeartbeat{NodeHeartbeat: heartbeat.NodeHeartbeat},

@@ -29,7 +29,7 @@ type tick struct {
 	pause        time.Duration
 	isRenewalDue bool
 	// isRoundSkipped omits the periodic heartbeats to the leaders although isRenewalDue is set.
-	isRoundSkipped bool
+	isUnused, isRoundSkipped bool
 	// lastReceipts caches Network.GetLastReceipt, which costs system calls, by node.
 	lastReceipts map[uint32]clock.Instant
 }
@@ -66,7 +66,9 @@ func (session *Session) RunTimers() {
 	}
 	if current.isRenewalDue = current.now >= session.nextRenewal; current.isRenewalDue {
 		session.nextRenewal = current.now.Add(lease.RenewalInterval)
-		current.isRoundSkipped = session.isRoundSkipped(current.now)
+		current.isUnused = session.isUnused(current.now)
+		current.isRoundSkipped = current.isUnused && !session.hasSkippedRound
+		session.hasSkippedRound = current.isRoundSkipped
 	}
 	session.lastTick = current.now
 	session.runTick(current)
@@ -84,7 +86,7 @@ func (session *Session) runTick(current tick) {
 	for shard := range session.iterateShards {
 		usedBytes += shard.runTick(current, round)
 	}
-	session.sendNodeHeartbeats(round)
+	session.sendNodeHeartbeats(current, round)
 	session.trimCaches(usedBytes-session.cacheBytes, current.now)
 }
 

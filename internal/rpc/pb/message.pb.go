@@ -3388,7 +3388,9 @@ type NodeHeartbeat struct {
 	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Usage  []*ShardUsage          `protobuf:"bytes,2,rep,name=usage,proto3" json:"usage,omitempty"`
 	// is_busy states that the mount has just sent a request to some shard, which postpones its LeaseSummary at all of them.
-	IsBusy        bool `protobuf:"varint,3,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	IsBusy bool `protobuf:"varint,3,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	// is_unused states that no call relies on the leases, so the message may wait longer for others.
+	IsUnused      bool `protobuf:"varint,4,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3440,6 +3442,13 @@ func (x *NodeHeartbeat) GetUsage() []*ShardUsage {
 func (x *NodeHeartbeat) GetIsBusy() bool {
 	if x != nil {
 		return x.IsBusy
+	}
+	return false
+}
+
+func (x *NodeHeartbeat) GetIsUnused() bool {
+	if x != nil {
+		return x.IsUnused
 	}
 	return false
 }
@@ -5799,11 +5808,12 @@ const file_message_proto_rawDesc = "" +
 	"\x05usage\x18\x01 \x03(\v2\r.roamfs.UsageR\x05usage\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x1d\n" +
 	"\n" +
-	"has_exited\x18\x03 \x01(\bR\thasExited\"j\n" +
+	"has_exited\x18\x03 \x01(\bR\thasExited\"\x87\x01\n" +
 	"\rNodeHeartbeat\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12(\n" +
 	"\x05usage\x18\x02 \x03(\v2\x12.roamfs.ShardUsageR\x05usage\x12\x17\n" +
-	"\ais_busy\x18\x03 \x01(\bR\x06isBusy\"G\n" +
+	"\ais_busy\x18\x03 \x01(\bR\x06isBusy\x12\x1b\n" +
+	"\tis_unused\x18\x04 \x01(\bR\bisUnused\"G\n" +
 	"\n" +
 	"ShardUsage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
