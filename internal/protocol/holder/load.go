@@ -10,12 +10,18 @@ import (
 )
 
 // A shard that has been silent for outageSilence, which is longer than a failover, has probably restarted, and all its mounts have lost
-// their leases at once. For reloadPause they renew those on the own site's fragments only as calls need them, which costs each a round trip
-// within the site. A thousand mounts that reloaded their scenes would delay those calls for many seconds.
+// their leases at once. For some time they renew those on the own site's fragments only as calls need them, which costs each a round trip
+// within the site. A thousand mounts that reloaded their scenes would delay those calls for many seconds, also if they all began later.
 const (
-	outageSilence = 1200 * time.Millisecond
-	reloadPause   = 10 * time.Second
+	outageSilence  = 1200 * time.Millisecond
+	minReloadPause = 10 * time.Second
+	maxReloadPause = time.Minute
 )
+
+// getReloadPause is spread evenly, because mount IDs are random.
+func (session *Session) getReloadPause() time.Duration {
+	return minReloadPause + time.Duration(session.address.Mount%uint64(maxReloadPause-minReloadPause))
+}
 
 func (shard *shard) isReloadPausedLocked(id uint64, now clock.Instant) bool {
 	if now >= shard.reloadPauseEnd && (shard.silentSince == 0 || now.Sub(shard.silentSince) < outageSilence) {

@@ -257,7 +257,7 @@ func (shard *shard) recordAnswerLocked(node uint32, sessionNumber uint64) (isNew
 	shard.sessionNumber = max(shard.sessionNumber, sessionNumber)
 	now := shard.env.Now()
 	if shard.silentSince != 0 && now.Sub(shard.silentSince) >= outageSilence {
-		shard.reloadPauseEnd = now.Add(reloadPause)
+		shard.reloadPauseEnd = now.Add(shard.session.getReloadPause())
 	}
 	shard.silentSince, shard.lastAnswer, shard.isUnreachable = 0, now, false
 	return node != shard.leader

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -56,5 +57,30 @@ func TestRequestIsRefusedIfItsSlowLeaderLacksAMajority(t *testing.T) {
 	}
 	if site.elapsed != fragment.RefusalTimeout {
 		t.Errorf("the read is refused after %v, expected %v", site.elapsed, fragment.RefusalTimeout)
+	}
+}
+
+func TestOwnSitesFragmentsAreNotReloadedRightAfterAnOutage(t *testing.T) {
+	for silence, expectsPause := range map[time.Duration]bool{outageSilence / 2: false, 2 * outageSilence: true} {
+		site := newFixture(t)
+		site.startRead(testFile)
+		request := site.takeRequest()
+		site.elapsed += silence
+		site.sendGrants(request, makeGrant(testFile, 1, 1))
+		listLoaded := func() []uint64 {
+			site.Go(func() {
+				_, _ = site.session.Load(t.Context(), &pb.Load{Fragments: []uint64{testFile, testDirectory}}, pb.Class_CLASS_PREFETCH)
+			})
+			site.scheduler.Run()
+			load := site.takeRequest()
+			site.sendGrants(load)
+			return load.GetLoad().Fragments
+		}
+		if loaded := listLoaded(); slices.Contains(loaded, testFile) == expectsPause || !slices.Contains(loaded, testDirectory) {
+			t.Errorf("after a silence of %v, the load has %x; the mount had cached only %x", silence, loaded, testFile)
+		}
+		if site.elapsed += maxReloadPause; !slices.Contains(listLoaded(), testFile) {
+			t.Errorf("the file is not loaded %v after a silence of %v", maxReloadPause, silence)
+		}
 	}
 }
