@@ -23,7 +23,16 @@ check_mutant recall-wait RandomRuns 'stale or wrong read' \
   protocol/shard/grantor.go 'deadline > grantor.env.Now();' 'false;'
 
 check_mutant recovery-wait RandomRuns 'stale or wrong read' \
-  protocol/shard/registry.go 'waitForRecovery() {' 'waitForRecovery() { return'
+  protocol/shard/lease_summaries.go 'if last == (lease.Holder{}) {' 'if true {'
+
+check_mutant node-renewal-during-recall RandomRuns 'stale or wrong read' \
+  protocol/lease/renewer.go 'state&blockedBit != 0 && !listsRecalls' 'false'
+
+check_mutant end-of-summary LeaseAfterASummary 'stale or wrong read|the save of a leased file' \
+  protocol/shard/lease_ends.go 'delete(ends.summaries, change.Mount)' ''
+
+check_mutant end-of-earlier-summaries LeaseAfterASummary 'stale or wrong read|the save of a leased file' \
+  protocol/shard/lease_ends.go 'command.EndsEarlier || ' ''
 
 # A follower acknowledges entries before its log write is durable.
 check_mutant raft-fsync RandomRuns 'committed command lost' \
@@ -55,7 +64,7 @@ check_mutant relay-recall-wait 'RelaysServe' 'stale or wrong read' \
   protocol/relay/relay.go 'deadline > relay.host.Now();' 'false;'
 
 check_mutant relay-expiry IsolatedFromItsLeader 'stale or wrong read' \
-  protocol/lease/cache_session.go 'remaining := expiry.Sub(now) - DriftMargin' 'remaining := expiry.Sub(0)'
+  protocol/lease/cache_session.go 'remaining := GetNestedDuration(expiry, now)' 'remaining := Duration + 0*expiry.Sub(now)'
 
 check_mutant relay-reset RelayStops 'stale or wrong read' \
   protocol/relay/serve.go 'relay.ownerSites |= 1 << grant.OwnerSite' ''
@@ -81,8 +90,8 @@ check_mutant recall-outside-stager CommitDoesNotWait 'timeout of' \
 check_mutant lease-kept-without-freeze LeavesDuringAForwarded 'stale or wrong read' \
   protocol/shard/proxy.go '!slices.Equal(affected, proxy.listRemoteAffected(original))' 'false'
 
-check_mutant mount-recovery-wait RandomRuns 'stale or wrong read' \
-  protocol/shard/proxy.go 'proxy.registry.waitForMountRecovery()' ''
+check_mutant mount-recovery-wait NewPeerAcknowledges 'stale or wrong read' \
+  protocol/shard/proxy.go 'proxy.registry.waitForEarlierLeases(ids, isMount)' ''
 
 check_mutant pinned-times RandomRuns 'times went back' \
   protocol/lease/cache.go 'cache.recordPinnedTimes(grant)' ''

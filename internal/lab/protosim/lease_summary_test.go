@@ -70,3 +70,22 @@ func TestLeaseAfterASummaryEndsIt(t *testing.T) {
 		})
 	}
 }
+
+// The owner's recall reaches a new leader of the reader's site, which has no record of the reader's lease.
+func TestNewPeerAcknowledgesARecallAfterItsMountsHaveExpired(t *testing.T) {
+	for _, quietTime := range []time.Duration{0, 2 * time.Second} {
+		runScenario(t, func(sim *simulation) {
+			sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: 20 * time.Millisecond})
+			saver, reader := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+			_, file := saver.createPopulated("directory")
+			sim.runFor(lease.Duration)
+			reader.runTask(func() { reader.readFragment(file, query{}) })
+			sim.runFor(quietTime)
+			reader.isIsolated = true
+			restart := crashNode(reader.site.groups[0].leader.node)
+			saver.runTask(func() { saver.expectSuccess("save", saver.saveFile(file, true)) })
+			reader.runTask(func() { reader.readFragment(file, query{}) })
+			restart()
+		})
+	}
+}

@@ -38,6 +38,8 @@ func TestForbiddenMessagesCloseTheConnection(t *testing.T) {
 		"to other site":     {mount, transport.ServiceShard, &pb.Message{From: from, To: &pb.Address{Site: 2}, Body: read}},
 		"to a mount":        {mount, transport.ServiceShard, &pb.Message{From: from, To: other.address, Body: read}},
 		"unknown shard":     {mount, transport.ServiceShard, &pb.Message{From: from, To: &pb.Address{Site: 1, Shard: 4}, Body: read}},
+		"unknown renewal":   {mount, transport.ServiceShard, &pb.Message{From: from, To: shard, Body: &pb.Message_NodeHeartbeat{NodeHeartbeat: &pb.NodeHeartbeat{Shards: []uint32{4}}}}},
+		"repeated renewals": {mount, transport.ServiceShard, &pb.Message{From: from, To: shard, Body: &pb.Message_NodeHeartbeat{NodeHeartbeat: &pb.NodeHeartbeat{Shards: make([]uint32, 5)}}}},
 		"other's mutation":  {mount, transport.ServiceShard, &pb.Message{From: from, To: shard, Body: &pb.Message_Mutation{Mutation: &pb.Mutation{Site: 1, Mount: 8}}}},
 		"oversized":         {mount, transport.ServiceShard, &pb.Message{From: from, To: shard, Body: &pb.Message_Read{Read: &pb.Read{Name: make([]byte, 33<<20)}}}},
 		"relay as sender":   {mount, transport.ServiceShard, &pb.Message{From: &pb.Address{Site: 1, Mount: 1<<63 + 1}, To: shard, Body: read}},
