@@ -59,6 +59,9 @@ func (volume *Volume) findEntry(ctx context.Context, directory uint64, query ses
 			return session.View{}, err
 		}
 	}
+	if entry := volume.findListedEntry(name); entry != nil && query.IsWalk && !query.Uncached {
+		return session.View{Entry: entry, IsPathOnly: true}, nil
+	}
 	return volume.readView(ctx, directory, query)
 }
 

@@ -55,6 +55,9 @@ func (session *Session) Read(ctx context.Context, id uint64, query Query) (View,
 	if !isCached {
 		view, isCached = session.PeekPinned(id, query)
 	}
+	if !isCached {
+		view, isCached = shard.peekPath(id, query)
+	}
 	if isCached && !query.Uncached {
 		return view, nil
 	}

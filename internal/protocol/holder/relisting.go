@@ -53,6 +53,7 @@ func (listing *listingRecord) recordCachedStat(inode *pb.Inode, thread uint32, n
 func (listing *listingRecord) predictStats(read *pb.Read, id uint64, thread uint32, retained *pb.Inode, now clock.Instant) {
 	followsListing := listing.isFollowedBy(thread, now)
 	if fragment.IsDirectory(id) {
+		read.LeasesPath = read.IsWalk && id == listing.directory
 		isRelisting := id == listing.directory && now.Sub(listing.listedAt) < relistingTimeout
 		listing.hasStats = listing.hasStats || isRelisting && followsListing && len(read.Name) > 0
 		if read.BringsAttributes = isRelisting && !read.IsWalk; isRelisting && listing.hasStats {

@@ -8,9 +8,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// maxHintedListing is the longest listing without a lease whose entries are kept as guesses.
-const maxHintedListing = 8192
-
 // pathState belongs to the object of a directory's path key, whose entries are guesses. The objects of
 // the directory's missing names point to it too, and are unusable once that object is deleted.
 type pathState struct {
@@ -23,8 +20,9 @@ func (cache *Cache) storeParts(session *heldSession, grant *pb.Grant) {
 	directory := grant.Inode.Id
 	key := fragment.GetPathKey(directory)
 	guesses := &pb.Grant{Inode: &pb.Inode{Id: key, DataVersion: grant.Inode.DataVersion}, OwnerSite: grant.OwnerSite, Serial: grant.PathSerial}
-	if grant.Serial == 0 && len(grant.Entries) <= maxHintedListing {
-		guesses.Entries = grant.Entries
+	if grant.Serial == 0 {
+		// A long listing is kept whole, which needs no copy.
+		guesses.Entries, guesses.HasAllEntries = grant.Entries, grant.HasAllEntries && len(grant.Entries) > maxIndexedListing
 	}
 	// A change of data_version discards the guesses. That is right only if grant replaces them.
 	if previous := cache.objects[key]; previous != nil && !grant.HasAllEntries {

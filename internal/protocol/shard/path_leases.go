@@ -12,8 +12,8 @@ import (
 
 // Every change of an entry ends the leases on its directory. A peer therefore also leases parts of a directory
 // that changes: its path, which is the permissions and the parent link, and single missing names. An existing
-// name needs no lease, because its child's links prove it. The peer passes none of these leases on to its
-// mounts. See journal/path-leases.md.
+// name needs no lease, because its child's links prove it. A mount gets only the lease on a path,
+// and only with Read.leases_path. See journal/path-leases.md.
 
 const (
 	// quietDuration is how long a directory must be unchanged before a peer's refresh brings its lease back.
@@ -138,7 +138,11 @@ func (grantor *grantor) pushPathLeases(directory uint64) {
 func (grantor *grantor) leaseParts(grant *pb.Grant, session *lease.Session, read *pb.Read, intents []*pb.Intent) {
 	id, name := grant.Inode.GetId(), read.GetName()
 	pathKey := fragment.GetPathKey(id)
-	if session == nil || session.Holder.Mount != 0 || !fragment.HasParts(id) || grant.Serial != 0 && session.GetSerial(pathKey) == 0 && !read.GetLeasesName() {
+	if session == nil || !fragment.HasParts(id) {
+		return
+	}
+	isMount := session.Holder.Mount != 0
+	if isMount && !read.GetLeasesPath() || !isMount && grant.Serial != 0 && session.GetSerial(pathKey) == 0 && !read.GetLeasesName() {
 		return
 	}
 	var prepared []*pb.Operation
@@ -150,7 +154,7 @@ func (grantor *grantor) leaseParts(grant *pb.Grant, session *lease.Session, read
 		return
 	}
 	grant.PathSerial = grantor.table.GrantPart(session, id, pathKey, grantor.config.Site)
-	if len(name) == 0 || grant.Inode.Writer != nil || grantor.view.GetEntry(id, name).Child != 0 {
+	if isMount || len(name) == 0 || grant.Inode.Writer != nil || grantor.view.GetEntry(id, name).Child != 0 {
 		return
 	}
 	// A read has waited for the intents on its name.
@@ -159,7 +163,7 @@ func (grantor *grantor) leaseParts(grant *pb.Grant, session *lease.Session, read
 	}
 }
 
-// isEarlyRefresh reports whether request is a peer's path walk, which should not get back the lease on a directory that still changes.
+// isEarlyRefresh reports whether request is a path walk under a path lease, which should not get back the lease on a directory that still changes.
 func (grantor *grantor) isEarlyRefresh(request *pb.Message) bool {
 	session := grantor.table.GetSession(getHolder(request.From))
 	if !request.GetRead().IsWalk || request.GetRead().ListedDirectory != 0 || session == nil || session.GetSerial(fragment.GetPathKey(request.Fragment)) == 0 {

@@ -38,7 +38,12 @@ func (proxy *siteCache) readByPathLease(request *pb.Message) *pb.Reply {
 	if proxy.cache.TakeRefresh(id, now, quietDuration/2) {
 		proxy.startFetch(id, &pb.Read{IsWalk: true}, 0, pb.Class_CLASS_PREFETCH)
 	}
-	return &pb.Reply{Grants: []*pb.Grant{grant}}
+	reply, session := &pb.Reply{Grants: []*pb.Grant{grant}}, proxy.registry.getSession(getHolder(request.From))
+	if pathKey := fragment.GetPathKey(id); read.LeasesPath && session != nil && !proxy.grantor.isFrozen(pathKey) {
+		grant.PathSerial = proxy.table.GrantPart(session, id, pathKey, grant.OwnerSite)
+		return proxy.grantor.attachSession(reply, session, request)
+	}
+	return reply
 }
 
 // readLocally serves Read.is_local_only, by which a mount verifies a last known entry. After a failure it asks

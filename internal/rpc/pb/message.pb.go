@@ -1530,6 +1530,8 @@ type Read struct {
 	// leases_name makes the sender's site lease the missing name by itself, even if it has the whole
 	// directory. A site that does not own the directory replies at once, without a grant.
 	LeasesName bool `protobuf:"varint,131,opt,name=leases_name,json=leasesName,proto3" json:"leases_name,omitempty"`
+	// leases_path, with is_walk, gives a mount Grant.path_serial.
+	LeasesPath bool `protobuf:"varint,110,opt,name=leases_path,json=leasesPath,proto3" json:"leases_path,omitempty"`
 	// may_omit_slices accepts, for a file with very many slices, a grant without them and without a lease.
 	MayOmitSlices bool `protobuf:"varint,132,opt,name=may_omit_slices,json=mayOmitSlices,proto3" json:"may_omit_slices,omitempty"`
 	// requests_release, with CLASS_PREFETCH or needs_lease, asks another mount to release its write lease. If that mount
@@ -1674,6 +1676,13 @@ func (x *Read) GetLeasesName() bool {
 	return false
 }
 
+func (x *Read) GetLeasesPath() bool {
+	if x != nil {
+		return x.LeasesPath
+	}
+	return false
+}
+
 func (x *Read) GetMayOmitSlices() bool {
 	if x != nil {
 		return x.MayOmitSlices
@@ -1709,7 +1718,7 @@ type Grant struct {
 	// pin_serial, if not 0, is a lease on that pin, which recalls name by fragment.GetPinKey. It does
 	// not cover the entry.
 	PinSerial uint64 `protobuf:"varint,15,opt,name=pin_serial,json=pinSerial,proto3" json:"pin_serial,omitempty"`
-	// path_serial, if not 0, is a peer shard's lease on a directory's permissions, extended attributes and
+	// path_serial, if not 0, is a lease on a directory's permissions, extended attributes and
 	// parent link, which survives changes of its entries. Recalls name it by fragment.GetPathKey.
 	PathSerial uint64 `protobuf:"varint,70,opt,name=path_serial,json=pathSerial,proto3" json:"path_serial,omitempty"`
 	// name_serial, if not 0, is such a lease on the absence of missing_name. Recalls name
@@ -5637,7 +5646,7 @@ const file_message_proto_rawDesc = "" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
 	"\tSiteSpace\x12.\n" +
 	"\x13move_capacity_bytes\x18\x01 \x01(\x04R\x11moveCapacityBytes\x12\x17\n" +
-	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xfa\x04\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\x9b\x05\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -5655,7 +5664,9 @@ const file_message_proto_rawDesc = "" +
 	"\x11brings_attributes\x18H \x01(\bR\x10bringsAttributes\x12*\n" +
 	"\x10listed_directory\x18\x82\x01 \x01(\x06R\x0flistedDirectory\x12 \n" +
 	"\vleases_name\x18\x83\x01 \x01(\bR\n" +
-	"leasesName\x12'\n" +
+	"leasesName\x12\x1f\n" +
+	"\vleases_path\x18n \x01(\bR\n" +
+	"leasesPath\x12'\n" +
 	"\x0fmay_omit_slices\x18\x84\x01 \x01(\bR\rmayOmitSlices\x12*\n" +
 	"\x10requests_release\x18\x85\x01 \x01(\bR\x0frequestsReleaseJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +

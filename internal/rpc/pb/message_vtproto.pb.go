@@ -523,6 +523,7 @@ func (m *Read) CloneVT() *Read {
 	r.BringsAttributes = m.BringsAttributes
 	r.ListedDirectory = m.ListedDirectory
 	r.LeasesName = m.LeasesName
+	r.LeasesPath = m.LeasesPath
 	r.MayOmitSlices = m.MayOmitSlices
 	r.RequestsRelease = m.RequestsRelease
 	if rhs := m.Name; rhs != nil {
@@ -3541,6 +3542,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x91
+	}
+	if m.LeasesPath {
+		i--
+		if m.LeasesPath {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.OmitsListing {
 		i--
@@ -8140,6 +8153,9 @@ func (m *Read) SizeVT() (n int) {
 		n += 3
 	}
 	if m.OmitsListing {
+		n += 3
+	}
+	if m.LeasesPath {
 		n += 3
 	}
 	if m.ListedDirectory != 0 {
@@ -12912,6 +12928,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitsListing = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeasesPath", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeasesPath = bool(v != 0)
 		case 130:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListedDirectory", wireType)
@@ -24596,6 +24632,26 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OmitsListing = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeasesPath", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeasesPath = bool(v != 0)
 		case 130:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListedDirectory", wireType)
