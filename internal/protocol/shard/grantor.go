@@ -178,7 +178,7 @@ func (freeze *freeze) waitForAllHolders() {
 // waitForHolders is waitForAllHolders, for callers that know which holders can have leases of earlier terms.
 func (freeze *freeze) waitForHolders(mayHaveEarlierLease func(lease.Holder) bool) {
 	if len(freeze.ids) > 0 {
-		freeze.grantor.registry.waitForEarlierLeases(freeze.ids, mayHaveEarlierLease) // No mount has a lease on a part.
+		freeze.grantor.registry.waitForEarlierLeases(appendPathKeys(freeze.ids), mayHaveEarlierLease)
 		freeze.grantor.waitForRecalls(freeze.ids)
 		freeze.grantor.waitForRecalls(freeze.partKeys)
 		freeze.duration = freeze.grantor.env.Now().Sub(freeze.startedAt)

@@ -49,6 +49,17 @@ func describePartChange(directory uint64, operations []*pb.Operation) (change pa
 // getAllNamesKey returns the key that is frozen to stop the grants on all names of directory. No name is empty.
 func getAllNamesKey(directory uint64) uint64 { return fragment.GetNameKey(directory, nil) }
 
+// appendPathKeys returns ids and the keys of their paths, which are the only parts that a mount can lease.
+func appendPathKeys(ids []uint64) []uint64 {
+	keys := slices.Clip(ids)
+	for _, id := range ids {
+		if fragment.HasParts(id) {
+			keys = append(keys, fragment.GetPathKey(id))
+		}
+	}
+	return keys
+}
+
 // freezeParts stops grants on the parts of directory that change covers, and recalls them from all but exempt.
 func (freeze *freeze) freezeParts(directory uint64, change partChange, exempt *lease.Session) {
 	grantor, pathKey := freeze.grantor, fragment.GetPathKey(directory)
