@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -19,7 +20,7 @@ func TestScanOfAListingLoadsTheFilesAheadOfItsMisses(t *testing.T) {
 	for index := range fileCount {
 		creates.Go(func() error { near.saveFile(directory, fmt.Sprintf("%04d", index), nil); return nil })
 	}
-	requireErrno(t, creates.Wait(), 0)
+	requireErrno(t, errors.Join(creates.Wait(), near.Close(ctx)), 0) // That ends the write leases.
 	// This bypasses the prefetcher, which loads the files of a directory only once.
 	listed, err := far.session.Read(ctx, directory, session.Query{List: true, IsExact: true})
 	requireErrno(t, err, 0)

@@ -88,7 +88,7 @@ func (volume *Volume) listUnleasedFiles(entries []*pb.Entry, start int, shard ui
 		if fragment.IsDirectory(file) || fragment.GetShard(file) != shard {
 			continue
 		}
-		if _, isLeased := volume.session.Peek(file, session.Query{}); isLeased {
+		if _, isLeased := volume.session.PeekWithoutUse(file, session.Query{}); isLeased {
 			continue
 		}
 		if retained, _ := volume.session.GetRetained(file); retained != nil || !needsRetained {
