@@ -114,6 +114,9 @@ check_mutant shared-ancestor-walk LinearInDepth 'pin requests|after the faults e
 check_mutant path-lease-recall RandomRuns 'stale or wrong read' \
   protocol/shard/path_leases.go 'change.changesPath = true' ''
 
+check_mutant path-lease-of-earlier-term MountsPathLease 'stale or wrong read' \
+  protocol/shard/grantor.go 'appendPathKeys(freeze.ids)' 'freeze.ids'
+
 check_mutant name-lease-recall RandomRuns 'stale or wrong read' \
   protocol/shard/path_leases.go 'recalled = marked' ''
 

@@ -50,12 +50,13 @@ func TestMountsPathLeaseEndsBeforeThePermissionsChange(t *testing.T) {
 			changeMode(d, d.reader)
 		},
 		"after a failover that the lister misses": func(d *changingDirectory, lister *mount) {
+			d.sim.runFor(10 * time.Second) // The leader logs the summary of its leases.
 			lister.isIsolated = true
 			group := lister.site.groups[fragment.GetShard(d.id)]
 			crashNode(lister.site.nodes[group.getLeaderNode()-1])
 			d.sim.runFor(100 * time.Millisecond)
 			changeMode(d, d.writer)
-			lister.isIsolated = false
+			d.sim.loop.Schedule(time.Millisecond, func() { lister.isIsolated = false })
 		},
 	} {
 		for _, site := range []uint32{1, 2} {
