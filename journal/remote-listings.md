@@ -48,3 +48,25 @@ the handoff. The directory had been local until then, so no miss had shown that 
 - The first `ls -l` of a busy directory takes four round trips, because nothing predicts it.
 - A reader that outlasts its pause pays a round trip per changed file until the next one.
 - Directories above 4,096 entries get no pause. A farm on 32 separate machines was not run.
+
+## 12,000 files beside a writer
+With 20 creates a second in the directory, `ls -l` took 12 s on another mount of the owner's site, and did not end in 60 s at 150 ms. There were three causes.
+
+1. A site kept no listing above 8,192 entries as guesses, so its path lease proved no name.
+2. The owner recalls the first 4,096 files from a site that only lists, and one miss reloaded at most 1,024, once. Misses in the listing's order now load 8,192 and then 16,384 of the next files.
+3. Each system call took three requests to the site: one for the kernel's permission check, one for the mount's own, and one for the entry. A mount now leases the path
+   of the directory that it has listed last, and a leased child proves its entry.
+
+Seconds on three cores of a shared machine at a load average of about 50, one to three runs each:
+
+| | 150 ms, writer | Same site, writer | 150 ms, no writer | The writer's mount |
+|---|---|---|---|---|
+| Before | over 60 | 12.1 | 1.4 | 2.9 |
+| With 1 and 2 | over 25 | 12.9 to 16.1 | 1.5 to 1.6 | 3.6 |
+| With all three | 7.8 to 8.7 | 8.1 | 1.5 | 3.6 |
+
+The first guess was that the WAN was the limit. After 1 and 2, `strace` showed three calls above 50 ms, and 14,000 of about 1.5 ms. The remote time now equals the local one, and 1 MiB crosses the link instead of 23.
+
+What remains is five FUSE requests per file, because a changing directory's attributes and names have no timeout in the kernel, and a read of the caller's stack for each permission check.
+Yielding the core before that read, instead of sleeping, gave 7.0 to 9.6 s and was dropped. A mount's path lease on every changing directory would help other walks too. It was not
+tried, because each `chmod`, rename or removal of a directory would have more holders to recall.

@@ -50,13 +50,14 @@ func TestMountsPathLeaseEndsBeforeThePermissionsChange(t *testing.T) {
 			changeMode(d, d.reader)
 		},
 		"after a failover that the lister misses": func(d *changingDirectory, lister *mount) {
-			d.sim.runFor(10 * time.Second) // The leader logs the summary of its leases.
+			d.sim.runFor(2 * time.Second) // The leader logs the summary of its leases.
 			lister.isIsolated = true
 			group := lister.site.groups[fragment.GetShard(d.id)]
 			crashNode(lister.site.nodes[group.getLeaderNode()-1])
 			d.sim.runFor(100 * time.Millisecond)
 			changeMode(d, d.writer)
-			d.sim.loop.Schedule(time.Millisecond, func() { lister.isIsolated = false })
+			lister.startTask(func() { lister.readFragment(d.id, query{isWalk: true}) }) // It takes the refresh, so the next walks try the lease.
+			d.sim.loop.Schedule(10*time.Millisecond, func() { lister.isIsolated = false })
 		},
 	} {
 		for _, site := range []uint32{1, 2} {
