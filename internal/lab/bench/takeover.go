@@ -155,6 +155,7 @@ func (r *takeoverRun) measureTools(ctx context.Context, tools []takeoverTool) (e
 		if err := r.measureTool(ctx, tool, localTimes[index]); err != nil {
 			return fmt.Errorf("%s: %w", tool.name, err)
 		}
+		handoverTime = time.Now().Add(placement.MaxWorkGap + time.Second) // The next tool must not continue this one's work.
 	}
 	return nil
 }

@@ -273,9 +273,7 @@ func (server *mutationServer) attachExtents(run *execution) (unmark func(), fail
 
 // waitForWriteLease ends the current write lease for the AcquireWrite of run.
 func (server *mutationServer) waitForWriteLease(run *execution) (failure *pb.Reply) {
-	run.checkOrigin = func() *pb.Reply {
-		return server.rpc.checkWriterIsAlive(lease.Holder{Site: run.origin.Site, Mount: run.origin.Mount}, run.operations[0].Fragment, run.receivedAt)
-	}
+	run.checkOrigin = server.startWriterCheck(run)
 	if failure := server.executor.waitForConflicts(run.operations, run.origin, true); failure != nil {
 		return failure
 	}

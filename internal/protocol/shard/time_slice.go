@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // A write lease that has crossed the WAN for a stream of writes stays for timeSliceRoundTrips, about what the crossing
@@ -40,4 +42,18 @@ func (queue *writerQueue) waitForTimeSlice(run *execution) (finish func()) {
 			queue.leaseCrossings.Add(file, queue.env.Now())
 		}
 	}
+}
+
+// startWriterCheck returns the checkOrigin of run, an AcquireWrite whose turn has begun. It probes the mount during the recall of
+// the previous writer, so that the turn needs no round trip for that. The answer is as good as a request that has just arrived.
+func (server *mutationServer) startWriterCheck(run *execution) (check func() (failure *pb.Reply)) {
+	mount, file, lastContact := lease.Holder{Site: run.origin.Site, Mount: run.origin.Mount}, run.operations[0].Fragment, run.receivedAt
+	if sentAt := server.env.Now(); sentAt.Sub(lastContact) > suspicionTimeout && server.view.GetHeader(file).GetWriter() != nil {
+		server.scheduler.Go(func() {
+			if server.rpc.checkWriterIsAlive(mount, file, run.receivedAt) == nil {
+				lastContact = sentAt
+			}
+		})
+	}
+	return func() *pb.Reply { return server.rpc.checkWriterIsAlive(mount, file, lastContact) }
 }
