@@ -132,3 +132,29 @@ func checkTimeSlice(t *testing.T, isStreaming bool) {
 		}
 	})
 }
+
+// A turn needs one round trip for the grant and the commit, and one for the copy of the extent. The probe of
+// the next writer and the recall of the last one's read lease must overlap them.
+func TestTurnOfARemoteWriterInACrowdTakesTwoRoundTrips(t *testing.T) {
+	const writerCount, roundCount = 16, 3
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		file, finishedCount := fixture.files[0], 0
+		fixture.owner.runTask(func() {
+			fixture.owner.applyMutation(makeUpdate(&pb.Operation{Fragment: file, Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: 1}}}))
+		})
+		start := fixture.loop.GetElapsedTime()
+		for index := range uint32(writerCount) {
+			writer := fixture.startMount(2+index%2, largeCacheBytes)
+			writer.startTask(func() {
+				for range roundCount {
+					writer.saveFile(file, false)
+				}
+				finishedCount++
+			})
+		}
+		fixture.waitUntil("all have saved", time.Minute, func() bool { return finishedCount == writerCount })
+		if turn, limit := (fixture.loop.GetElapsedTime()-start)/(writerCount*roundCount), longRoundTrip*5/2; turn > limit {
+			fixture.reportViolation("a turn took %v, expected at most %v", turn, limit)
+		}
+	})
+}

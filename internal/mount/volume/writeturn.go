@@ -14,18 +14,22 @@ const (
 	turnWaitDivisor = 8
 	maxTurnDuration = 250 * time.Millisecond
 	maxTurnLength   = 8 << 20
+	// maxCallEndWait bounds the wait for the end of a split write after a turn.
+	maxCallEndWait = 50 * time.Millisecond
 )
 
 // writeTurn is guarded by writeLease.operation.
 type writeTurn struct {
-	end    clock.Instant
-	length int
+	end      clock.Instant
+	duration time.Duration
+	length   int
 }
 
 // newWriteTurn returns the turn of a lease that was requested at requestedAt, and granted now.
 func newWriteTurn(requestedAt clock.Instant) writeTurn {
 	now := clock.Now()
-	return writeTurn{end: now.Add(min(now.Sub(requestedAt)/turnWaitDivisor, maxTurnDuration))}
+	duration := min(now.Sub(requestedAt)/turnWaitDivisor, maxTurnDuration)
+	return writeTurn{end: now.Add(duration), duration: duration}
 }
 
 // waitForTurnEnd precedes a release that another mount has requested. It returns early once the writes pause.
@@ -34,7 +38,20 @@ func (writer *fileWriter) waitForTurnEnd(fence uint64) {
 		writer.operation.Lock()
 		isActive := writer.Fence == fence && writer.turn.length < maxTurnLength && clock.Now() < min(writer.turn.end, writer.lastChange.Add(maxStreamGap))
 		if writer.operation.Unlock(); !isActive {
-			return
+			break
 		}
+	}
+	writer.waitForCallEnd(fence)
+}
+
+// waitForCallEnd lets a SplitWrite end before the release of a lease that took long to get. The release would otherwise
+// commit first, and need another round trip after that end.
+func (writer *fileWriter) waitForCallEnd(fence uint64) {
+	writer.operation.Lock()
+	call := writer.split.call
+	isDeferred := writer.Fence == fence && writer.turn.duration >= maxCallEndWait && writer.getReleaseMode() == commitAndKeep
+	writer.operation.Unlock()
+	for deadline := clock.Now().Add(maxCallEndWait); isDeferred && !call.HasEnded() && clock.Now() < deadline; {
+		time.Sleep(time.Millisecond)
 	}
 }

@@ -161,6 +161,7 @@ func (server *mutationServer) executeMutation(run *execution, mutation *pb.Mutat
 			return nil, failure
 		}
 	}
+	defer server.recallBeforeNextTurn(run)()
 	unmark, failure := server.attachExtents(run)
 	defer unmark()
 	if failure.GetCode() == pb.Code_CODE_ERRNO {

@@ -13,6 +13,8 @@ import (
 const (
 	timeSliceRoundTrips = 3
 	maxTimeSlice        = 500 * time.Millisecond
+	// With minCrowdCount waiting writers besides the next one, the last writer's read lease cannot outlast its commit for long.
+	minCrowdCount = 2
 )
 
 // waitForTimeSlice delays the AcquireWrite of run while a mount of another site holds a write lease that has just
@@ -56,4 +58,16 @@ func (server *mutationServer) startWriterCheck(run *execution) (check func() (fa
 		})
 	}
 	return func() *pb.Reply { return server.rpc.checkWriterIsAlive(mount, file, lastContact) }
+}
+
+// recallBeforeNextTurn starts the recall that the next writer needs, if run ends the turn of a remote one with a commit of
+// extents. It then overlaps their copy. thaw must be called before the reply is made.
+func (server *mutationServer) recallBeforeNextTurn(run *execution) (thaw func()) {
+	file, commit := run.operations[0].Fragment, run.operations[0].GetCommitWrite()
+	isLastCommit := commit.GetRelease() && server.view.GetHeader(file).GetWriter().GetFence() == commit.Fence
+	isCopied := run.origin.Site != server.config.Site && len(commit.GetChange().GetSlices()) > 0
+	if !isLastCommit || !isCopied || server.writers.turnLocks.Get(file).CountWaiters() < minCrowdCount {
+		return func() {}
+	}
+	return server.grantor.freezeFragments([]uint64{file}, exemptNobody).thawFragments
 }

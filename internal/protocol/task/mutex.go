@@ -28,6 +28,14 @@ func (mutex *Mutex) release() {
 	}
 }
 
+// CountWaiters returns the number of tasks that wait for the mutex, which may be nil.
+func (mutex *Mutex) CountWaiters() int {
+	if mutex == nil {
+		return 0
+	}
+	return len(mutex.waiters)
+}
+
 // TryGo starts function as a task that holds the mutex, unless that is locked.
 func (mutex *Mutex) TryGo(scheduler *Scheduler, function func()) {
 	if !mutex.isLocked {
