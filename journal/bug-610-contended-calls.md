@@ -30,7 +30,18 @@ The script's `sendfile` took 24.2 and 23.7 s without these, and 6.1 and 2.1 s wi
 
 **Cost.** A mount that asks for the lease waits up to an eighth longer, and a site's second writer can need one more round trip. Not measured.
 
-**Still open.** One round takes about 0.6 s for each mount with writes above 64 KiB at 150 ms, so about 16 of them exceed 10 s. Only executing such writes at the owner would end that, which is the attempt above.
+**Shorter turns.** A log of the owner's mutations showed five round trips in the turn of a remote writer. The table has the script with `--many`, from single runs on 4 busy cores.
+
+| Change, each on top of the last | Turn, s | Longest `pwrite`, s |
+|---|---|---|
+| The liveness probe of the next writer overlaps the previous turn | 0.72 | 12.7 |
+| The release waits for a split write to report its end (not kept: only `WaitForEnd` finds that out) | 0.93 | 16.8 |
+| The release starts that wait itself, for up to 50 ms, and so goes with the commit. The next writer's recall overlaps the copy of the extents. | 0.42 | 9.0 |
+
+In the seeded simulation, the two changes at the owner shorten a turn from 0.56 to 0.32 s (`TestTurnOfARemoteWriterInACrowdTakesTwoRoundTrips`).
+
+**Still open.** A round takes about 0.45 s for each remote mount with writes above 64 KiB at 150 ms, so about 20 of them exceed 10 s. Executing such writes at the owner would end that, but
+a write above 1 MiB reaches the mount in parts, which only the lease keeps together. A write lease for a whole site, which its leader passes on at LAN speed, was not built.
 
 Renames of one name are serial, and each needs at least one round trip between the sites that own its directories, so enough mounts exceed any limit. [path-pins.md](path-pins.md#the-probe-and-contended-renames) has the attempts to shorten them.
 

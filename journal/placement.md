@@ -74,6 +74,8 @@ A directory that is only walked through moves when its owner has no child left a
 then never finished: it saved one file once in the shot's top directory, and that file, which nobody read again, kept the directory.
 
 ## Writes pull at once
+[takeover.md](takeover.md) has since replaced the pull of a whole directory, which this section and the last describe.
+
 Usage reports take 0.5 s to arrive and the dwell time is 5 s. Meanwhile each create costs a round trip under the kernel's directory
 lock, so 24 processes of a mount queue for seconds. The owner sees each remote write anyway, and now decides from those.
 

@@ -1,0 +1,64 @@
+# Taking over work trees
+
+## Problem
+A site loaded another site's shot in 4 s, and then could not work in it. At 150 ms, `chmod -R` and `rm -r` did 3 to 6 entries a second, and a `link` took 756 ms.
+[Placement](placement.md) judged one directory at a time and counted no removal or attribute change. Meanwhile one note of 5 bytes took an idle directory with
+all its files from the site that worked there, which then lacked them in a cut. So it moved too little for programs and too much for people.
+
+## Options
+`go test ./internal/protocol/placement -run Recorded -v` replays traces that strace recorded from standard programs. The tree has six shots of 607 entries. In the
+replay, a remote change takes 150 ms and a move three round trips, and credit is unlimited. Each cell has the changes that waited, and the fragments taken from shots that the program did not change.
+
+| Trace | Never move | A directory and its files at its second wait | The common ancestor of the last four waits | Spread (chosen) |
+|---|---|---|---|---|
+| `chmod -R` | 607, 0 | 511, 0 | 7, 0 | 8, 0 |
+| `find -exec touch` | 480, 0 | 480, 0 | 17, 0 | 7, 0 |
+| `rm -r` | 607, 0 | 543, 0 | 18, 3,035 | 8, 0 |
+| `rsync` | 960, 0 | 480, 0 | 19, 0 | 32, 0 |
+| 300 random `sed -i` | 600, 0 | 204, 0 | 7, 0 | 8, 0 |
+| `rm -r` of two shots | 1,214, 0 | 1,086, 0 | 21, 2,428 | 16, 0 |
+| One save in each of two shots | 4, 0 | 4, 0 | 4, 2,429 | 4, 0 |
+
+A rule per directory fails because the program has left a directory before that arrives. The common ancestor is fast, but the last `rmdir` of a tree makes it take all neighbours.
+The chosen rule pays for its caution with `rsync`, which lists nothing at the receiver, so each level needs its own evidence.
+
+Two more were not built. Loans moved files without their bytes, and caused [507 and 603](bug-603-loans-without-bytes.md). A walk at the owner would save a round trip, but the owner
+sees neither the program's listings nor its local changes, and the listings that the mount fetches are those that the program needs next.
+
+## Choice
+The mount guesses, and the owner decides. A `Takeover` starts only ordinary handoffs, so no invariant depends on it. [docs/design.md](../docs/design.md#placement) has the rules.
+
+## What the first runs showed
+`bench takeover` on 4 busy cores, with a log line for each slow change. These are single runs, and the time at the first site varied by a factor of two between them.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| `cp -al shot shot.links` took a whole neighbouring shot | The `mkdir` made the parent of the shots one branch, and the shot a second. The credit of the shot's long wait then paid for the neighbour. | A directory is no branch of itself, and a new scope inherits at most 0.6 s of credit. |
+| `rm -r` after two other tools took all shots | Three shots in a row counted as spread. | A branch counts for 6 s. A longer one repays its own takeover. |
+| `cp -al` widened one level at a time, for 18 s | It enters directories by inode number, so its first was neither the first nor the last entry. | The lowest inode number also starts a traversal, and the pass follows that order. |
+| The pass stood still for a round trip at the start | It waited for all listings of a step, and the directory being changed has no lease. | Each listing arrives on its own. |
+| Each `rmdir` of an upper level took 0.3 to 0.5 s | My check of the ancestors rejected those of other shards, so the first request of each pass failed silently. | Corrected. |
+
+The source keeps a path pin on each directory that it releases, and collected one level a second. Until then a `chmod` of that directory costs three round trips. It now examines a pin when a child
+has left, and then the parent's. This was built in from the start, so its gain alone was not measured; in the seeded simulation, six levels end within six round trips.
+
+## One save
+A save now moves its file and nothing else. By rename that took four round trips: one for the create, and three for the rename, whose source is now at the writer's site. The third made that
+site pin the file's new path. A rename within a directory needs no new pin, and the decision travels with the reply, so that round trip is skipped when the caller's site owns the file.
+
+| At 150 ms | First save | Second | Third | Fragments moved by the first |
+|---|---|---|---|---|
+| The directory follows the first save (before) | 0.17 s | local | local | all 9 |
+| The file follows the first, the directory the second (chosen) | 0.47 s | 0.15 s | 8 ms | 1 |
+
+Leaving the new file at the owner would also cost three round trips for a plain save, but five for one with `fchmod` and `chmod`, as USD makes.
+Dominance had the same flaw more slowly: two saves 5 s apart were a demand of 5 s, and moved the whole directory. It now needs work in six reports.
+
+## Ping-pong
+A first return now waits 20 s instead of 4 minutes, so that a wrong guess is cheap to undo. A second one waits 16 minutes. `bench ping-pong` at full size, on 4 busy cores:
+51,237 handoffs while settling, then 8, and takeovers in 32 to 103 s. Before, it had 48,715, 770, and 34 to 122 s.
+
+## Not done
+- Bytes that the destination has cached count like others. The owner does not know of them, and the site cache has no query for that.
+- A hard link to a file of a library that a third site uses still crosses the WAN, because the file stays.
+- Prefetching leases the neighbours of a shot. In one run of the earlier code, a local `rm -r` of such a neighbour took 43 s instead of about 4, probably a recall for each directory.
