@@ -40,7 +40,7 @@ The script's `sendfile` took 24.2 and 23.7 s without these, and 6.1 and 2.1 s wi
 
 In the seeded simulation, the two changes at the owner shorten a turn from 0.56 to 0.32 s (`TestTurnOfARemoteWriterInACrowdTakesTwoRoundTrips`).
 
-**Still open.** A round takes about 0.45 s for each remote mount with writes above 64 KiB at 150 ms, so about 20 of them exceed 10 s. Executing such writes at the owner would end that, but
+**Still open.** A round takes about 0.45 s for each remote mount with writes above 64 KiB at 150 ms, so about 18 of them exceed 10 s. Executing such writes at the owner would end that, but
 a write above 1 MiB reaches the mount in parts, which only the lease keeps together. A write lease for a whole site, which its leader passes on at LAN speed, was not built.
 
 Renames of one name are serial, and each needs at least one round trip between the sites that own its directories, so enough mounts exceed any limit. [path-pins.md](path-pins.md#the-probe-and-contended-renames) has the attempts to shorten them.

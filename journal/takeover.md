@@ -39,6 +39,8 @@ The mount guesses, and the owner decides. A `Takeover` starts only ordinary hand
 | The pass stood still for a round trip at the start | It waited for all listings of a step, and the directory being changed has no lease. | Each listing arrives on its own. |
 | Each `rmdir` of an upper level took 0.3 to 0.5 s | My check of the ancestors rejected those of other shards, so the first request of each pass failed silently. | Corrected. |
 
+A declined fragment returns its credit, so a publisher's pass would have listed a whole library. That was found by reading the code. A pass now asks for 2,048 fragments, and two more for each that is accepted.
+
 The source keeps a path pin on each directory that it releases, and collected one level a second. Until then a `chmod` of that directory costs three round trips. It now examines a pin when a child
 has left, and then the parent's. This was built in from the start, so its gain alone was not measured; in the seeded simulation, six levels end within six round trips.
 

@@ -20,6 +20,9 @@ const (
 	maxPassInterval = 30 * time.Second
 	// minStepLength is the number of fragments for which a pass that has reached its limit waits, so that its requests stay few.
 	minStepLength = 128
+	// A pass may ask for initialAllowance fragments, and two more for each that is accepted. It therefore ends early in a
+	// large tree that its owners keep, such as a library.
+	initialAllowance = 2048
 	// maxAheadCount bounds the memory of a takeover.
 	maxAheadCount = 1 << 17
 )
@@ -50,6 +53,8 @@ type takeover struct {
 	requestCount  int
 	sequence      int
 	acceptedCount int
+	// allowance is the number of fragments that the current pass may still ask for.
+	allowance int
 }
 
 type aheadFragment struct {
@@ -126,7 +131,7 @@ func (takeover *takeover) runPasses() {
 		isStalled := pass.isFinished() || takeover.getFragmentCredit() < minStepLength
 		if pass.scopeVersion != takeover.scopeVersion || takeover.needsPass && isStalled && clock.Now().Sub(passStart) >= interval {
 			pass, passStart, takeover.needsPass = takeover.newPass(), clock.Now(), false
-			interval = min(2*interval, maxPassInterval)
+			interval, takeover.allowance = min(2*interval, maxPassInterval), initialAllowance
 		}
 		takeover.requestDeferred()
 		if !takeover.runStep(&pass) {
@@ -139,7 +144,7 @@ func (takeover *takeover) runPasses() {
 func (takeover *takeover) isSame(other *takeover) bool { return takeover == other }
 
 func (takeover *takeover) getFragmentCredit() int {
-	return min(takeover.scope.GetFragmentLimit(), maxAheadCount) - len(takeover.ahead)
+	return min(min(takeover.scope.GetFragmentLimit(), maxAheadCount)-len(takeover.ahead), takeover.allowance)
 }
 
 func (takeover *takeover) getByteCredit() uint64 {
@@ -168,6 +173,7 @@ func (takeover *takeover) runStep(pass *takeoverPass) bool {
 			ids, takeover.ahead[pass.ready[0]] = append(ids, pass.ready[0]), aheadFragment{sequence: takeover.sequence}
 		}
 	}
+	takeover.allowance -= len(ids)
 	// The owners know the sizes. Each fragment brings an equal share of the credit to its request.
 	share := takeover.getByteCredit() / uint64(max(len(ids), minStepLength))
 	takeover.startRequests(ids, func(uint64) uint64 { return share }, pass.ancestors)
@@ -247,6 +253,7 @@ func (takeover *takeover) runRequest(batch []uint64, request *pb.Takeover) {
 	}
 	takeover.requestCount--
 	takeover.acceptedCount += len(result.Accepted)
+	takeover.allowance += 2 * len(result.Accepted)
 	takeover.notifyChange()
 }
 
