@@ -32,6 +32,8 @@ const (
 	runOverheadBytes = 512
 	// readAheadDivisor limits the bytes that are being read ahead to this fraction of the cache.
 	readAheadDivisor = 4
+	// loadDivisor limits the free frames of Cache.loadFrames in the same way.
+	loadDivisor = 32
 )
 
 // Source reads extents. *extent.Client implements it.
@@ -48,8 +50,10 @@ type Cache struct {
 	maxBytes            int
 	readAheadBytes      *semaphore.Weighted
 	hitCount, missCount atomic.Uint64
-	frames              *framePool
-	history             streamHistory
+	// loadFrames serves Load. It fills new memory while the application is starting, and a hypervisor that has taken back
+	// the free huge pages makes their first use five times as slow.
+	frames, loadFrames *framePool
+	history            streamHistory
 
 	mutex sync.RWMutex
 	runs  map[blockKey]*run
@@ -98,8 +102,11 @@ type run struct {
 
 // New returns a cache of maxBytes. Read-ahead stops when background ends.
 func New(background context.Context, source Source, maxBytes int) *Cache {
+	loadFrames := newFramePool(maxBytes / loadDivisor)
+	loadFrames.avoidsHugePages = true
 	return &Cache{
-		source: source, background: background, maxBytes: maxBytes, runs: map[blockKey]*run{},
+		loadFrames: loadFrames,
+		source:     source, background: background, maxBytes: maxBytes, runs: map[blockKey]*run{},
 		frames: newFramePool(maxBytes / readAheadDivisor), history: newStreamHistory(maxBytes), excerpts: excerptIndex{maxCount: maxBytes/bytesPerIndexedExcerpt + 1},
 		readAheadBytes: semaphore.NewWeighted(int64(maxBytes / readAheadDivisor)),
 	}
@@ -216,7 +223,7 @@ func (cached *run) storeBytes(position int, data []byte) {
 }
 
 func (cache *Cache) fetchRun(file uint64, added *run) {
-	switch added.frames, added.err = cache.frames.allocateFrames(added.getLength()); {
+	switch added.frames, added.err = added.pool.allocateFrames(added.getLength()); {
 	case added.err != nil:
 	case added.excerpt != nil:
 		added.err = cache.source.ReadExcerpt(cache.background, file, added.excerpt, added.class, func(data []byte) { added.storeBytes(0, data) })

@@ -26,7 +26,8 @@ const (
 type framePool struct {
 	growthSlots chan struct{}
 	// maxFreeCount bounds free. The memory of further frames returns to the kernel.
-	maxFreeCount int
+	maxFreeCount    int
+	avoidsHugePages bool
 
 	mutex sync.Mutex
 	// free is a stack, because the latest frames are the most likely to be in the CPU's cache.
@@ -89,7 +90,7 @@ func (pool *framePool) takeChunk() (chunk []byte, err error) {
 		}
 		// The kernel pins each page of a FUSE reply, which is faster in a huge page. A pool that stays
 		// small does without them, as does a kernel that has none.
-		if pool.mappedBytes > 0 {
+		if pool.mappedBytes > 0 && !pool.avoidsHugePages {
 			_ = unix.Madvise(pool.unused, unix.MADV_HUGEPAGE)
 		}
 		runtime.AddCleanup(pool, func(mapping []byte) { _ = unix.Munmap(mapping) }, pool.unused)

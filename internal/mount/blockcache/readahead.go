@@ -43,7 +43,9 @@ func (cache *Cache) loadRuns(file uint64, from origin, offset, end uint32, class
 	var fetches sync.WaitGroup
 	for offset < end {
 		source, isNew := cache.acquireRun(from, offset, end, class)
-		offset = source.end
+		if offset = source.end; isNew {
+			source.pool = cache.loadFrames // Others use it only after the fetch has dropped its reference.
+		}
 		switch source.dropReference(); {
 		case isNew && offset < end:
 			fetches.Go(func() { cache.fetchRun(file, source) })

@@ -106,6 +106,7 @@ type planner struct {
 	// prunedAt is the time of the last pruneTree.
 	prunedAt            clock.Instant
 	pendingListingCount int
+	bulk                bulkDetector
 
 	// These belong to one call of planSpeculation.
 	candidates     candidateHeap
@@ -155,6 +156,9 @@ func (plan *planner) observeAccess(access *Access) {
 	if access.MissedAt != 0 {
 		plan.lastMiss = plan.now
 		plan.detectOverload(access)
+	}
+	if access.Kind == KindRead && access.Site != plan.site {
+		plan.bulk.observeRead(access.Length, access.MissedAt, access.time, plan.getAccount(access.Site).stallBytes)
 	}
 	isPredicted := plan.observeReplays(access)
 	plan.recordAccess(access, isPredicted)
@@ -271,7 +275,18 @@ func (plan *planner) planRequests(now clock.Instant) []*request {
 			plan.planSpeculation()
 		}
 	}
-	return plan.takeRequests()
+	requests := plan.takeRequests()
+	for _, next := range requests {
+		next.isBulk = plan.bulk.isBulk && next.class == pb.Class_CLASS_PREFETCH
+	}
+	return requests
+}
+
+// hasRoom reports whether a request of class fits into the window of budget. While the likely requests of a bulk
+// reader fill the link, unlikely ones would have the same priority.
+func (plan *planner) hasRoom(budget *account, class pb.Class) bool {
+	isDisplacing := plan.bulk.isBulk && budget.isWAN && class == pb.Class_CLASS_SPECULATIVE && budget.likelyBytes >= budget.stallBytes
+	return !isDisplacing && plan.inFlightCount < maxRequestCount && budget.hasRoom(class)
 }
 
 // planClose replaces planRequests once the mount is closing. It only stores the recordings.

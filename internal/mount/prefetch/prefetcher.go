@@ -44,6 +44,8 @@ type Prefetcher struct {
 	recent []atomic.Uint64
 	seed   maphash.Seed
 	wakeup chan struct{}
+	// isBulk is that of the planner's bulkDetector.
+	isBulk atomic.Bool
 
 	mutex               sync.Mutex
 	accesses            []Access
@@ -106,6 +108,9 @@ func (prefetcher *Prefetcher) PlanReadAhead(stream *Stream, file *pb.Inode, offs
 		var budget account
 		budget.setLink(prefetcher.source.GetLink(site))
 		memoryLimit, siteLimit = maxRemoteMemoryWindow, max(siteWindowStalls*budget.stallBytes, maxMemoryWindow)
+		if prefetcher.isBulk.Load() { // The window has the priority of a demand read.
+			memoryLimit = int(min(max(budget.stallBytes/bulkMemoryDivisor, minWindowStep), maxRemoteMemoryWindow))
+		}
 	}
 	ahead := stream.recordRead(offset, uint64(length), uint64(min(memoryLimit, prefetcher.config.BlockCacheBytes/4)), uint64(siteLimit))
 	if ahead.Site.End = min(ahead.Site.End, file.Size); ahead.Site.Start >= ahead.Site.End {
@@ -159,6 +164,7 @@ func (prefetcher *Prefetcher) runPlanner() {
 		for _, done := range finished {
 			plan.finishRequest(done)
 		}
+		prefetcher.isBulk.Store(plan.bulk.isBulk)
 		var requests []*request
 		if isClosed {
 			requests = plan.planClose()
@@ -185,7 +191,7 @@ func (prefetcher *Prefetcher) runRequest(next *request) {
 	case next.load != nil:
 		next.wanBytes = source.LoadFragments(ctx, next.load, next.class)
 	case next.file != nil:
-		next.wanBytes = source.LoadRanges(ctx, RangeLoad{next.file, next.ranges, next.isForMount, next.isExact}, next.class)
+		next.wanBytes = source.LoadRanges(ctx, RangeLoad{next.file, next.ranges, next.isForMount, next.isExact, next.isBulk}, next.class)
 	default:
 		next.answer, next.err = source.CallWorkingSet(ctx, next.directory, next.workingSet)
 	}

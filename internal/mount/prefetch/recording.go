@@ -30,6 +30,8 @@ const (
 	// A recording asks for sets at up to maxHeadCount files, and is stored under up to maxStoredHeadCount of them.
 	maxHeadCount       = 16
 	maxStoredHeadCount = 4
+	// A listing of up to maxRecordedEntryCount entries counts as a use of their attributes.
+	maxRecordedEntryCount = 512
 	// A recording is stored only if more than 1/newAccessDivisor of it is new.
 	newAccessDivisor = 20
 	// A mount stores storeBurstBytes of sets at once, and storeRate bytes per second after that. A set counts as at least minStoreBytes.
@@ -144,6 +146,9 @@ func (plan *planner) recordAccess(access *Access, isPredicted bool) {
 	case len(inode.Links) > 0:
 		plan.recordFile(recorded, access, isAfterPause, isPredicted)
 	}
+	if access.Kind == KindListing {
+		plan.recordListedFiles(recorded, access.Directory)
+	}
 	// Lookups precede the open that ends a pause.
 	if len(recorded.set.Accesses) > previousCount && !isAfterPause || access.Kind == KindOpen {
 		recorded.lastUse = plan.now
@@ -155,6 +160,19 @@ func (plan *planner) recordDirectory(recorded *recording, id uint64, depth int) 
 	if id != 0 && recorded.members[id] == nil && depth < maxTreeDepth {
 		plan.recordDirectory(recorded, plan.view.GetParent(id), depth+1)
 		recorded.members[id] = recorded.set.AddMember(workingset.Member{ID: id})
+	}
+}
+
+// recordListedFiles records the files of a listing. It gives the kernel their attributes, so the mount sees no later stat of them.
+func (plan *planner) recordListedFiles(recorded *recording, directory uint64) {
+	entries := plan.view.GetCached(directory).Entries
+	if len(entries) > maxRecordedEntryCount {
+		return
+	}
+	for _, entry := range entries {
+		if !fragment.IsDirectory(entry.Child) && recorded.members[entry.Child] == nil {
+			recorded.members[entry.Child] = recorded.set.AddMember(workingset.Member{ID: entry.Child, Parent: directory, Name: string(entry.Name)})
+		}
 	}
 }
 
@@ -208,7 +226,8 @@ func (plan *planner) recordHead(recorded *recording, file *pb.Inode, isAfterPaus
 		recorded.commonPath, recorded.branches = recorded.commonPath[:depth], map[uint64]struct{}{recorded.commonPath[depth]: {}}
 	}
 	_, isKnown := recorded.branches[path[depth]]
-	if recorded.branches[path[depth]] = struct{}{}; isAfterPause {
+	recorded.branches[path[depth]] = struct{}{}
+	if isAfterPause || len(recorded.heads) == 0 { // The read of a symbolic link, such as an interpreter's name, may have ended the pause.
 		depth = 0
 	}
 	if isAfterPause || !isKnown {

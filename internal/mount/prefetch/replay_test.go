@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 	"time"
 
@@ -101,6 +102,38 @@ func TestReplayFetchesWholeBlocksAfterStallsBesideItsPages(t *testing.T) {
 		sim.runProcess(1, 8, buildTileReads(sim.fileSystem, offset))
 		if len(sim.plan.replays) == 0 || sim.plan.replays[0].isExact() != expectedExact {
 			t.Errorf("after reads at offset %d, expected a replay whose isExact is %t", offset, expectedExact)
+		}
+	}
+}
+
+func TestSetIsStoredUnderAProgramThatIsStartedThroughASymbolicLink(t *testing.T) {
+	t.Parallel()
+	fs := newFileSystem()
+	fs.inodes[fs.addFile("software/bin/link", 7)].Mode = syscall.S_IFLNK
+	fs.addFile("software/bin/program", 1000)
+	operations := []operation{{"software/bin/link", wholeFile, tick}, {"software/bin/program", wholeFile, tick}}
+	for index := range 2 * minRecordedCount {
+		operations = append(operations, operation{fmt.Sprint("software/lib/module", index), wholeFile, tick})
+		fs.addFile(operations[len(operations)-1].path, 1000)
+	}
+	sim := newModel(fs)
+	sim.runProcess(1, 1, operations)
+	sim.runFor(2 * recordingPause)
+	if sets := fs.sets[fs.ids["software/bin"]]; len(sets) != 1 || string(sets[0].Name) != "program" {
+		t.Errorf("the program's directory has the sets %v, expected one", sets)
+	}
+}
+
+func TestListingRecordsItsFiles(t *testing.T) {
+	t.Parallel()
+	sim := newModel(buildLibrary(1))
+	sim.runProcess(1, 1, []operation{{"show/shots/a/scene", wholeFile, tick}})
+	directory := sim.ids[getAssetPath(0)+"/v0"]
+	sim.hasData[directory] = true
+	sim.plan.observeAccess(&Access{Kind: KindListing, Thread: 100, Directory: directory, Inode: sim.inodes[directory], time: sim.now})
+	for _, entry := range sim.entries[directory] {
+		if sim.plan.recordings[0].members[entry.Child] == nil {
+			t.Errorf("the recording lacks the listed file %q", entry.Name)
 		}
 	}
 }

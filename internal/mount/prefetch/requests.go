@@ -26,10 +26,10 @@ type request struct {
 	load   *pb.Load
 	file   *pb.Inode
 	ranges []Range
-	// isForMount and isExact are those of RangeLoad.
-	isForMount, isExact bool
-	directory           uint64
-	workingSet          *pb.StoredWorkingSet
+	// These are those of RangeLoad.
+	isForMount, isExact, isBulk bool
+	directory                   uint64
+	workingSet                  *pb.StoredWorkingSet
 
 	budget *account
 	class  pb.Class
@@ -68,10 +68,6 @@ type round struct {
 func (current *round) addRequest(added *request) {
 	current.requests = append(current.requests, added)
 	current.inFlightCount++
-}
-
-func (current *round) hasRoom(budget *account, class pb.Class) bool {
-	return current.inFlightCount < maxRequestCount && budget.hasRoom(class)
 }
 
 func (added *request) addBytes(byteCount int64, callback func(wanShare float64)) {

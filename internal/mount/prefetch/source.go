@@ -25,6 +25,8 @@ type RangeLoad struct {
 	IsForMount bool
 	// IsExact states that the rest of the ranges' blocks will probably not be read.
 	IsExact bool
+	// IsBulk states that the ranges are likely to be read, but yield the link to those of other mounts.
+	IsBulk bool
 }
 
 // View is the planner's view of the mount. Its methods do not block.

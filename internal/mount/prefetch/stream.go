@@ -7,6 +7,8 @@ const (
 	maxMemoryWindow = 24 << 20
 	// maxRemoteMemoryWindow replaces it for a file at another site, where it delays other demand reads.
 	maxRemoteMemoryWindow = 8 << 20
+	// A bulk reader gets only 1/bulkMemoryDivisor of a stall.
+	bulkMemoryDivisor = 16
 	// siteWindowStalls are read ahead into the site's cache.
 	siteWindowStalls = 3
 	// minWindowStep is the read-ahead that is always worth a request.

@@ -88,7 +88,8 @@ func Connect(config *cluster.Config, credentials *pki.Credentials, logger *slog.
 	})
 	connection.extents = extentclient.NewClient(extentclient.ClientConfig{
 		Site: identity.Site, ShardCount: config.ShardCount, LAN: connection,
-		Shards: extentclient.NewShardMap(connection.watcher, func() { connection.broadcastFrame(transport.ServiceSiteMap, nil) }),
+		FollowsRedirects: true,
+		Shards:           extentclient.NewShardMap(connection.watcher, func() { connection.broadcastFrame(transport.ServiceSiteMap, nil) }),
 	})
 	connection.endpoint.HandleMessages(transport.ServiceShard, pki.RoleNode, connection.receiveMessage)
 	connection.endpoint.HandleMessages(transport.ServiceSiteMap, pki.RoleNode, connection.receiveSiteUpdate)

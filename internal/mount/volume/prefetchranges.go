@@ -46,21 +46,29 @@ func (source prefetchSource) LoadRanges(ctx context.Context, load prefetch.Range
 }
 
 // getReadClass returns the class in which to read extent into the mount. At the own site, that only selects the shorter timeouts.
-func (source prefetchSource) getReadClass(extent *pb.Extent, class pb.Class) pb.Class {
-	if extent.Site == source.volume.GetSite() {
+func (source prefetchSource) getReadClass(load prefetch.RangeLoad, extent *pb.Extent, class pb.Class) pb.Class {
+	switch {
+	case extent.Site == source.volume.GetSite():
 		return pb.Class_CLASS_DEMAND
+	case load.IsBulk:
+		return pb.Class_CLASS_SPECULATIVE
+	default:
+		return class
 	}
-	return class
 }
 
-func (source prefetchSource) loadSlice(ctx context.Context, load prefetch.RangeLoad, slice *pb.Slice, class pb.Class, wanBytes *atomic.Int64) error {
+func (source prefetchSource) loadSlice(ctx context.Context, load prefetch.RangeLoad, slice *pb.Slice, class pb.Class, wanBytes *atomic.Int64) (err error) {
 	volume, file := source.volume, load.File.Id
 	if load.IsForMount {
-		volume.blocks.Load(file, slice, source.getReadClass(slice.Extent, class))
+		volume.blocks.Load(file, slice, source.getReadClass(load, slice.Extent, class))
 		return nil
 	}
-	claim := &pb.ExtentClaim{Extent: slice.Extent, File: file}
-	byteCount, err := volume.config.Connection.GetExtentClient().Warm(volume.countTraffic(ctx, file), claim, slice.ExtentOffset, slice.Length, class)
+	var byteCount int64
+	if extents := volume.config.Connection.GetExtentClient(); load.IsBulk {
+		byteCount, err = extents.WarmInBulk(volume.countTraffic(ctx, file), slice.Extent, slice.ExtentOffset, slice.Length)
+	} else {
+		byteCount, err = extents.Warm(volume.countTraffic(ctx, file), &pb.ExtentClaim{Extent: slice.Extent, File: file}, slice.ExtentOffset, slice.Length, class)
+	}
 	wanBytes.Add(byteCount)
 	return err
 }
@@ -71,7 +79,7 @@ func (source prefetchSource) loadExcerpt(ctx context.Context, load prefetch.Rang
 		return nil
 	}
 	if load.IsForMount {
-		volume.blocks.LoadExcerpt(file, excerpt, source.getReadClass(excerpt.Source, class))
+		volume.blocks.LoadExcerpt(file, excerpt, source.getReadClass(load, excerpt.Source, class))
 		return nil
 	}
 	byteCount, err := volume.config.Connection.GetExtentClient().WarmExcerpt(volume.countTraffic(ctx, file), excerpt, class)

@@ -560,9 +560,15 @@ type ExtentRead struct {
 	// is_explicit states that a user has asked for a warm, so its blocks are cached like reused ones.
 	IsExplicit bool `protobuf:"varint,6,opt,name=is_explicit,json=isExplicit,proto3" json:"is_explicit,omitempty"`
 	// With excerpt, extent is the one that block.DeriveExtent returns for it. The request goes to the nodes of excerpt.source.
-	Excerpt       *ExtentExcerpt `protobuf:"bytes,130,opt,name=excerpt,proto3" json:"excerpt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Excerpt *ExtentExcerpt `protobuf:"bytes,130,opt,name=excerpt,proto3" json:"excerpt,omitempty"`
+	// is_likely states that a warm in CLASS_SPECULATIVE only yields the link, so its blocks are cached like read-ahead.
+	IsLikely bool `protobuf:"varint,131,opt,name=is_likely,json=isLikely,proto3" json:"is_likely,omitempty"`
+	// accepts_redirect allows ExtentResponse.redirect_node. is_redirected marks the read that follows one: its receiver may
+	// be any node of the site, and gets the blocks as a client would, or from its memory.
+	AcceptsRedirect bool `protobuf:"varint,132,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
+	IsRedirected    bool `protobuf:"varint,133,opt,name=is_redirected,json=isRedirected,proto3" json:"is_redirected,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ExtentRead) Reset() {
@@ -642,6 +648,27 @@ func (x *ExtentRead) GetExcerpt() *ExtentExcerpt {
 		return x.Excerpt
 	}
 	return nil
+}
+
+func (x *ExtentRead) GetIsLikely() bool {
+	if x != nil {
+		return x.IsLikely
+	}
+	return false
+}
+
+func (x *ExtentRead) GetAcceptsRedirect() bool {
+	if x != nil {
+		return x.AcceptsRedirect
+	}
+	return false
+}
+
+func (x *ExtentRead) GetIsRedirected() bool {
+	if x != nil {
+		return x.IsRedirected
+	}
+	return false
 }
 
 // ExtentExcerpt is some byte ranges of a stored extent. Their concatenation is transferred and cached as an extent of its own.
@@ -967,6 +994,8 @@ type ExtentResponse struct {
 	IsRefused bool `protobuf:"varint,10,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	// is_compressed states that data is compressed. Only the answer to a read_stored from another site has it.
 	IsCompressed bool `protobuf:"varint,130,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
+	// redirect_node, in the answer to a read, replaces the blocks. So many clients read them that this node should serve some.
+	RedirectNode uint32 `protobuf:"varint,131,opt,name=redirect_node,json=redirectNode,proto3" json:"redirect_node,omitempty"`
 	// checksums and data answer read and read_stored.
 	Checksums     []uint32 `protobuf:"fixed32,14,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	Data          []byte   `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
@@ -1079,6 +1108,13 @@ func (x *ExtentResponse) GetIsCompressed() bool {
 		return x.IsCompressed
 	}
 	return false
+}
+
+func (x *ExtentResponse) GetRedirectNode() uint32 {
+	if x != nil {
+		return x.RedirectNode
+	}
+	return 0
 }
 
 func (x *ExtentResponse) GetChecksums() []uint32 {
@@ -1949,7 +1985,7 @@ const file_extent_proto_rawDesc = "" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x1c\n" +
 	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x12#\n" +
 	"\x05class\x18\x03 \x01(\x0e2\r.roamfs.ClassR\x05class\x12)\n" +
-	"\x10headroom_percent\x18\x04 \x01(\rR\x0fheadroomPercent\"\x85\x02\n" +
+	"\x10headroom_percent\x18\x04 \x01(\rR\x0fheadroomPercent\"\xf5\x02\n" +
 	"\n" +
 	"ExtentRead\x12&\n" +
 	"\x06extent\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x1f\n" +
@@ -1960,7 +1996,10 @@ const file_extent_proto_rawDesc = "" +
 	"\bis_hedge\x18\x05 \x01(\bR\aisHedge\x12\x1f\n" +
 	"\vis_explicit\x18\x06 \x01(\bR\n" +
 	"isExplicit\x120\n" +
-	"\aexcerpt\x18\x82\x01 \x01(\v2\x15.roamfs.ExtentExcerptR\aexcerpt\"O\n" +
+	"\aexcerpt\x18\x82\x01 \x01(\v2\x15.roamfs.ExtentExcerptR\aexcerpt\x12\x1c\n" +
+	"\tis_likely\x18\x83\x01 \x01(\bR\bisLikely\x12*\n" +
+	"\x10accepts_redirect\x18\x84\x01 \x01(\bR\x0facceptsRedirect\x12$\n" +
+	"\ris_redirected\x18\x85\x01 \x01(\bR\fisRedirected\"O\n" +
 	"\rExtentExcerpt\x12&\n" +
 	"\x06source\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06source\x12\x16\n" +
 	"\x06bounds\x18\x02 \x03(\rR\x06bounds\":\n" +
@@ -1984,7 +2023,7 @@ const file_extent_proto_rawDesc = "" +
 	"\x0fcopied_versions\x18\x06 \x03(\v2).roamfs.ExtentLogPage.CopiedVersionsEntryR\x0ecopiedVersions\x1aA\n" +
 	"\x13CopiedVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd3\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf9\x03\n" +
 	"\x0eExtentResponse\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.roamfs.ExtentCodeR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x129\n" +
@@ -2002,7 +2041,8 @@ const file_extent_proto_rawDesc = "" +
 	"\n" +
 	"is_refused\x18\n" +
 	" \x01(\bR\tisRefused\x12$\n" +
-	"\ris_compressed\x18\x82\x01 \x01(\bR\fisCompressed\x12\x1c\n" +
+	"\ris_compressed\x18\x82\x01 \x01(\bR\fisCompressed\x12$\n" +
+	"\rredirect_node\x18\x83\x01 \x01(\rR\fredirectNode\x12\x1c\n" +
 	"\tchecksums\x18\x0e \x03(\aR\tchecksums\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04data\"]\n" +
 	"\x12ExtentRecordHeader\x12)\n" +

@@ -33,7 +33,7 @@ func getWarmPurpose(warm *pb.ExtentRead) cache.Purpose {
 	switch {
 	case warm.IsExplicit:
 		return cache.Explicit
-	case warm.Class == pb.Class_CLASS_SPECULATIVE:
+	case warm.Class == pb.Class_CLASS_SPECULATIVE && !warm.IsLikely:
 		return cache.Guess
 	default:
 		return cache.ReadAhead

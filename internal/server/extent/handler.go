@@ -78,12 +78,7 @@ func (service *Service) handleMountRequest(ctx context.Context, request *pb.Exte
 		return extentrpc.Response{}, service.handlePut(kind.Put, request)
 	case *pb.ExtentRequest_Read:
 		service.countDemand(kind.Read.GetClass())
-		var wanBytes atomic.Int64
-		result, err := respondWithBlocks(kind.Read, func(run block.Run) error { return service.readAnyCopy(ctx, kind.Read, run, &wanBytes) })
-		if err == nil {
-			result.WanBytes = wanBytes.Load()
-		}
-		return result, err
+		return service.handleRead(ctx, kind.Read)
 	case *pb.ExtentRequest_Warm:
 		result, err := service.handleWarm(ctx, kind.Warm)
 		return extentrpc.Response{ExtentResponse: &pb.ExtentResponse{
@@ -92,6 +87,23 @@ func (service *Service) handleMountRequest(ctx context.Context, request *pb.Exte
 	default:
 		return extentrpc.Response{}, fmt.Errorf("%w: a mount may not send %T", extentrpc.ErrInvalid, kind)
 	}
+}
+
+func (service *Service) handleRead(ctx context.Context, read *pb.ExtentRead) (extentrpc.Response, error) {
+	if node := service.selectRedirect(read); node != 0 {
+		return extentrpc.Response{ExtentResponse: &pb.ExtentResponse{RedirectNode: node}}, nil
+	}
+	var wanBytes atomic.Int64
+	result, err := respondWithBlocks(read, func(run block.Run) error {
+		if read.IsRedirected && !read.IsHedge && read.Excerpt == nil {
+			return service.readRedirected(ctx, read, run)
+		}
+		return service.readAnyCopy(ctx, read, run, &wanBytes)
+	})
+	if err == nil {
+		result.WanBytes = wanBytes.Load()
+	}
+	return result, err
 }
 
 func (service *Service) countDemand(class pb.Class) {

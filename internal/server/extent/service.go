@@ -103,6 +103,7 @@ type Service struct {
 	space    *spaceManager
 	client   *extentclient.Client
 	fetcher  *fetcher
+	popular  *popularBlocks
 	hints    hintQueues
 	lag      lagTracker
 	counters counters
@@ -148,7 +149,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	service.client = extentclient.NewClient(extentclient.ClientConfig{Site: config.Site, ShardCount: config.ShardCount, Shards: config.Shards, LAN: loopbackLAN{service}})
 	service.rebuilds.config, service.rebuilds.getCapacityBytes = config.Rebuild, service.space.usableBytes.Load
-	service.fetcher = newFetcher(service)
+	service.fetcher, service.popular = newFetcher(service), newPopularBlocks()
 	config.Gateway.HandleCalls(transport.ServiceExtent, service.handleWANCall)
 	service.startTask("maintenance", config.Intervals.Maintenance, service.maintainStorage)
 	service.startTask("hint delivery", config.Intervals.Maintenance, service.deliverHints)
@@ -236,6 +237,7 @@ func (service *Service) logTaskError(name string, err error, wasFailing bool) (i
 }
 
 func (service *Service) maintainStorage(context.Context) error {
+	service.popular.dropIfIdle()
 	return errors.Join(service.store.Checkpoint(), service.cache.Checkpoint(), service.space.enforceLimits())
 }
 

@@ -44,6 +44,8 @@ type ClientConfig struct {
 	ShardCount uint32
 	Shards     ShardMap
 	LAN        LAN
+	// FollowsRedirects lets the nodes spread the reads of blocks that many clients ask for at once.
+	FollowsRedirects bool
 }
 
 // Client reads and writes extents through the nodes of its own site. It is safe for concurrent use.
@@ -108,7 +110,15 @@ func (client *Client) ReadRange(ctx context.Context, extent *pb.Extent, offset u
 func (client *Client) ReadBlocks(ctx context.Context, extent *pb.Extent, blocks block.Range, class pb.Class, consume func(block.Run)) error {
 	readPiece := func(ctx context.Context, piece block.Range) error {
 		request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: extentrpc.NewRead(extent, piece, class)}}
-		received, err := client.callCacheNode(ctx, request, request.GetRead())
+		read := request.GetRead()
+		read.AcceptsRedirect = client.config.FollowsRedirects && piece.GetCount() >= minStripedBlockCount
+		received, err := client.callCacheNode(ctx, request, read, 0)
+		if node := received.GetRedirectNode(); err == nil && read.AcceptsRedirect && node != 0 {
+			request = request.CloneVT() // A call to a slow node may still be encoding it.
+			read = request.GetRead()
+			read.AcceptsRedirect, read.IsRedirected = false, true
+			received, err = client.callCacheNode(ctx, request, read, node)
+		}
 		if err != nil {
 			return fmt.Errorf("read extent %v of site %d: %w", block.GetID(extent), extent.Site, err)
 		}
@@ -124,28 +134,6 @@ func (client *Client) ReadBlocks(ctx context.Context, extent *pb.Extent, blocks 
 		group.Go(func() error { return readPiece(ctx, piece) })
 	}
 	return group.Wait()
-}
-
-// Warm copies a range into the site cache and returns the number of bytes that crossed the WAN
-// because of this call. It does nothing for an extent of the client's own site, and skips the blocks
-// for which the cache has no space in class.
-func (client *Client) Warm(ctx context.Context, claim *pb.ExtentClaim, offset, length uint32, class pb.Class) (wanBytes int64, err error) {
-	reply, err := client.sendWarm(ctx, claim.GetExtent(), offset, length, class, false)
-	return reply.GetWanBytes(), err
-}
-
-// sendWarm returns no response if it fails or the range needs no cache.
-func (client *Client) sendWarm(ctx context.Context, extent *pb.Extent, offset, length uint32, class pb.Class, isExplicit bool) (*pb.ExtentResponse, error) {
-	if err := extentrpc.ValidateByteRange(extent, offset, int64(length)); err != nil || length == 0 || extent.Site == client.config.Site {
-		return nil, err
-	}
-	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Warm{Warm: extentrpc.NewRead(extent, block.GetCoveringRange(offset, length), class)}}
-	request.GetWarm().IsExplicit = isExplicit
-	received, err := client.callCacheNode(ctx, request, request.GetWarm())
-	if err != nil {
-		return nil, fmt.Errorf("warm extent %v of site %d: %w", block.GetID(extent), extent.Site, err)
-	}
-	return received.ExtentResponse, nil
 }
 
 // CallNode sends the encoded parts of request once.

@@ -19,7 +19,7 @@ func newExcerptRead(excerpt *pb.ExtentExcerpt, class pb.Class) *pb.ExtentRead {
 // ReadExcerpt passes the concatenated ranges of excerpt to consume. Only those cross the WAN. data is valid only during that call.
 func (client *Client) ReadExcerpt(ctx context.Context, excerpt *pb.ExtentExcerpt, class pb.Class, consume func(data []byte)) error {
 	read := newExcerptRead(excerpt, class)
-	received, err := client.callCacheNode(ctx, &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: read}}, read)
+	received, err := client.callCacheNode(ctx, &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: read}}, read, 0)
 	if err != nil {
 		return fmt.Errorf("read an excerpt of extent %v of site %d: %w", block.GetID(excerpt.Source), excerpt.Source.Site, err)
 	}
@@ -30,13 +30,6 @@ func (client *Client) ReadExcerpt(ctx context.Context, excerpt *pb.ExtentExcerpt
 
 // WarmExcerpt is Warm for an excerpt.
 func (client *Client) WarmExcerpt(ctx context.Context, excerpt *pb.ExtentExcerpt, class pb.Class) (wanBytes int64, err error) {
-	if excerpt.Source.Site == client.config.Site {
-		return 0, nil
-	}
-	read := newExcerptRead(excerpt, class)
-	received, err := client.callCacheNode(ctx, &pb.ExtentRequest{Kind: &pb.ExtentRequest_Warm{Warm: read}}, read)
-	if err != nil {
-		return 0, fmt.Errorf("warm an excerpt of extent %v of site %d: %w", block.GetID(excerpt.Source), excerpt.Source.Site, err)
-	}
-	return received.WanBytes, nil
+	reply, err := client.sendWarm(ctx, newExcerptRead(excerpt, class))
+	return reply.GetWanBytes(), err
 }

@@ -36,6 +36,8 @@ type failoverCall struct {
 	// read is the ExtentRead of request.
 	read *pb.ExtentRead
 	lane transport.Lane
+	// firstNode, if it is not 0, is asked before the voters.
+	firstNode uint32
 	// mayCrossWAN is true if asking a second node could transfer the bytes over the WAN twice.
 	mayCrossWAN bool
 	// isFinal reports whether one node's error is also the answer of the others.
@@ -44,9 +46,15 @@ type failoverCall struct {
 	startTime time.Time
 }
 
+// isAwaited reports whether an application waits for the call, or is about to. A silent node must not hold up its read-ahead either.
+func (call failoverCall) isAwaited() bool {
+	read := call.read
+	return !extentrpc.IsBackground(read.Class) || call.mayCrossWAN && !read.IsExplicit && (read.Class == pb.Class_CLASS_PREFETCH || read.IsLikely)
+}
+
 func (call failoverCall) getPingTimeout() time.Duration {
 	switch {
-	case extentrpc.IsBackground(call.read.Class):
+	case !call.isAwaited():
 		return fragment.RefusalTimeout
 	case call.mayCrossWAN:
 		return cacheNodePingTimeout
@@ -66,10 +74,10 @@ func (call failoverCall) getRequest(isHedge bool) *pb.ExtentRequest {
 	return hedge
 }
 
-// callCacheNode sends a read or warm, which the node answers with the help of other nodes and sites.
-func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead) (received extentrpc.Response, err error) {
+// callCacheNode sends a read or warm, which the node answers with the help of other nodes and sites. firstNode may be 0.
+func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead, firstNode uint32) (received extentrpc.Response, err error) {
 	call := failoverCall{
-		request: request, read: read, lane: extentrpc.LaneRead,
+		request: request, read: read, lane: extentrpc.LaneRead, firstNode: firstNode,
 		mayCrossWAN: read.Extent.Site != client.config.Site,
 		isFinal: func(err error) bool {
 			return errors.Is(err, extentrpc.ErrNotFound) || errors.Is(err, extentrpc.ErrInvalid)
@@ -108,10 +116,14 @@ func (client *Client) CallHolder(ctx context.Context, request *pb.ExtentRequest,
 func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (extentrpc.Response, error) {
 	stored := extentrpc.GetStoredExtent(call.read)
 	id, pingTimeout, set := block.GetID(stored), call.getPingTimeout(), client.GetReplicas(stored)
-	nodes := client.moveSuspectsLast(extentrpc.MoveLast(extentrpc.OrderVoters(set, id), client.config.Shards.IsDegraded), pingTimeout)
+	nodes := extentrpc.OrderVoters(set, id)
+	if call.firstNode != 0 {
+		nodes = slices.Insert(slices.DeleteFunc(nodes, func(node uint32) bool { return node == call.firstNode }), 0, call.firstNode)
+	}
+	nodes = client.moveSuspectsLast(extentrpc.MoveLast(nodes, client.config.Shards.IsDegraded), pingTimeout)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	isBackground, tickInterval := extentrpc.IsBackground(call.read.Class), probeInterval
+	isBackground, tickInterval := !call.isAwaited(), probeInterval
 	if isBackground {
 		tickInterval = stallCheckInterval
 	}
@@ -134,7 +146,7 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (exte
 		}
 		select {
 		case result := <-results:
-			if result.err == nil && !call.mayCrossWAN && !isBackground {
+			if result.err == nil && !call.mayCrossWAN && !extentrpc.IsBackground(call.read.Class) {
 				client.health.recordRead(time.Since(startTime))
 			}
 			isLatest := result.node == nodes[startedCount-1]

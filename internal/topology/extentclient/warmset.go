@@ -79,5 +79,5 @@ func (set *WarmSet) warmSlice(ctx context.Context, slice *pb.Slice) (*pb.ExtentR
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	return set.client.sendWarm(ctx, slice.Extent, slice.ExtentOffset, slice.Length, pb.Class_CLASS_PREFETCH, true)
+	return set.client.warmRange(ctx, &pb.ExtentRead{Extent: slice.Extent, Class: pb.Class_CLASS_PREFETCH, IsExplicit: true}, slice.ExtentOffset, slice.Length)
 }

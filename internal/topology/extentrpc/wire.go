@@ -72,6 +72,9 @@ func DecodeResponse(request *pb.ExtentRequest, buffer []byte) (Response, error) 
 	var expectedCount int
 	switch kind := request.Kind.(type) {
 	case *pb.ExtentRequest_Read:
+		if kind.Read.AcceptsRedirect && received.RedirectNode != 0 {
+			return received, nil
+		}
 		return received, received.GetRun(kind.Read.FirstBlock).Verify(kind.Read.Extent, GetBlocks(kind.Read))
 	case *pb.ExtentRequest_ReadStored:
 		return received, received.GetRun(kind.ReadStored.FirstBlock).Verify(kind.ReadStored.Extent, GetBlocks(kind.ReadStored))
