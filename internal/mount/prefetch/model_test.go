@@ -25,17 +25,19 @@ const (
 
 // fileSystem is a tree at another site, with the working sets that mounts have stored in it.
 type fileSystem struct {
-	inodes     map[uint64]*pb.Inode
-	entries    map[uint64][]*pb.Entry
-	ids        map[string]uint64
-	sets       map[uint64][]*pb.StoredWorkingSet
+	inodes  map[uint64]*pb.Inode
+	entries map[uint64][]*pb.Entry
+	ids     map[string]uint64
+	sets    map[uint64][]*pb.StoredWorkingSet
+	// contents has those files whose bytes matter.
+	contents   map[uint64][]byte
 	storeCount int
 }
 
 func newFileSystem() *fileSystem {
 	return &fileSystem{
 		inodes: map[uint64]*pb.Inode{fragment.RootID: {Id: fragment.RootID}}, entries: map[uint64][]*pb.Entry{},
-		ids: map[string]uint64{".": fragment.RootID}, sets: map[uint64][]*pb.StoredWorkingSet{},
+		ids: map[string]uint64{".": fragment.RootID}, sets: map[uint64][]*pb.StoredWorkingSet{}, contents: map[uint64][]byte{},
 	}
 }
 
@@ -89,7 +91,7 @@ func newModel(fs *fileSystem) *model {
 
 func (sim *model) GetCached(id uint64) Cached {
 	if hasData, isCached := sim.hasData[id]; isCached {
-		return Cached{Inode: sim.inodes[id], Site: ownerSite, HasData: hasData, Entries: sim.entries[id]}
+		return Cached{Inode: sim.inodes[id], Site: ownerSite, HasData: hasData, Entries: sim.entries[id], Content: sim.contents[id]}
 	}
 	return Cached{}
 }
@@ -208,6 +210,9 @@ func (sim *model) startRequest(next *request) {
 	case next.load != nil:
 		_, byteCount := sim.startLoad(next.load, next.class, finish)
 		next.wanBytes = int64(byteCount)
+	case next.scanned != nil:
+		next.references = scanReferences(sim.contents[next.scanned.Id])
+		finish()
 	case next.file != nil:
 		transfers, byteCount := sim.startBlocks(next.file, next.ranges, next.class)
 		if next.wanBytes = int64(byteCount); len(transfers) == 0 {

@@ -96,6 +96,9 @@ type planner struct {
 	evidence
 	recorder
 	replays []*replay
+	// scans wait for a stall on the WAN. lastWANStall is the end of the latest one, or 0.
+	scans        []queuedScan
+	lastWANStall clock.Instant
 	// nameReplayer may be nil.
 	nameReplayer NameReplayer
 	// speculationPause is the length of the last pause, which ends at pausedUntil.
@@ -160,8 +163,11 @@ func (plan *planner) observeAccess(access *Access) {
 	if access.Kind == KindRead && access.Site != plan.site {
 		plan.bulk.observeRead(access.Length, access.MissedAt, access.time, plan.getAccount(access.Site).stallBytes)
 	}
-	isPredicted := plan.observeReplays(access)
-	plan.recordAccess(access, isPredicted)
+	isPredicted, isRecorded := plan.observeReplays(access)
+	plan.recordAccess(access, isRecorded)
+	if plan.observeText(access); plan.isWANStall(access) {
+		plan.lastWANStall = plan.now
+	}
 	var stalled *account
 	if access.MissedAt != 0 && !isPredicted {
 		// What the site has cached of another one arrives in much less than a round trip.
@@ -267,6 +273,7 @@ func (plan *planner) planRequests(now clock.Instant) []*request {
 	if plan.now.Sub(plan.lastUse) < activeTimeout {
 		plan.planSegments()
 	}
+	plan.planScans()
 	plan.planReplays()
 	if plan.now.Sub(plan.lastUse) < activeTimeout {
 		plan.pruneTree()

@@ -192,6 +192,8 @@ func (prefetcher *Prefetcher) runRequest(next *request) {
 		next.wanBytes = source.LoadFragments(ctx, next.load, next.class)
 	case next.file != nil:
 		next.wanBytes = source.LoadRanges(ctx, RangeLoad{next.file, next.ranges, next.isForMount, next.isExact, next.isBulk}, next.class)
+	case next.scanned != nil:
+		next.references = scanReferences(source.ReadText(ctx, next.scanned))
 	default:
 		next.answer, next.err = source.CallWorkingSet(ctx, next.directory, next.workingSet)
 	}

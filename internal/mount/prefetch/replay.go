@@ -72,6 +72,8 @@ type replay struct {
 	forgivenCount int
 	inexact       []int
 	names         nameReplay
+	// follower is nil for a recorded set.
+	follower *follower
 }
 
 type replayedMember struct {
@@ -80,6 +82,8 @@ type replayedMember struct {
 	inode               *pb.Inode
 	site                uint32
 	isLoaded, isRenamed bool
+	// hasPages states that a follower fetches the whole file.
+	hasPages bool
 }
 
 func getAccessCost(access workingset.Access) int64 {
@@ -101,24 +105,36 @@ func (plan *planner) startReplay(key setKey, set *workingset.Set) {
 	if plan.findReplay(key) != nil {
 		return
 	}
-	count := min(uint64(len(set.Accesses)), plan.maxNodeCount)
+	plan.addReplay(key, set)
+	plan.segments = nil
+	plan.clearCredit() // The stalls so far were on the way to this set.
+}
+
+// addReplay also ends the replay of the references, which either is the one that has paused or knows less than a recorded set.
+func (plan *planner) addReplay(key setKey, set *workingset.Set) *replay {
 	started := &replay{
-		key: key, set: set, members: map[uint64]*replayedMember{}, states: map[*workingset.Member]*replayedMember{},
-		isUsed: make([]bool, count), isInMount: make([]bool, count), finishedAt: make([]clock.Instant, count), lastUse: plan.now,
-		byName: map[setKey]*replayedMember{}, isLocated: make([]bool, count),
+		key: key, set: set, lastUse: plan.now,
+		members: map[uint64]*replayedMember{}, states: map[*workingset.Member]*replayedMember{}, byName: map[setKey]*replayedMember{},
 	}
-	for _, access := range set.Accesses[:count] {
+	started.addAccesses(plan.maxNodeCount)
+	plan.replays = slices.DeleteFunc(plan.replays, func(running *replay) bool { return running.follower != nil })
+	plan.replays = append(plan.replays[max(len(plan.replays)+1-maxReplayCount, 0):], started)
+	return started
+}
+
+// addAccesses takes over the new ones among the first maxCount accesses of the set.
+func (running *replay) addAccesses(maxCount uint64) {
+	for _, access := range running.set.Accesses[len(running.isUsed):min(uint64(len(running.set.Accesses)), maxCount)] {
+		running.isUsed, running.isInMount, running.isLocated = append(running.isUsed, false), append(running.isInMount, false), append(running.isLocated, false)
+		running.finishedAt = append(running.finishedAt, 0)
 		if member := access.Member; access.IsMember() {
 			state := &replayedMember{Member: member, site: fragment.GetHome(member.ID)}
-			started.members[member.ID], started.states[member] = state, state
+			running.members[member.ID], running.states[member] = state, state
 			if member.Name != "" {
-				started.byName[setKey{member.Parent, member.Name}] = state
+				running.byName[setKey{member.Parent, member.Name}] = state
 			}
 		}
 	}
-	plan.replays = append(plan.replays[max(len(plan.replays)+1-maxReplayCount, 0):], started)
-	plan.segments = nil
-	plan.clearCredit() // The stalls so far were on the way to this set.
 }
 
 // findMember returns the member that access has used, or nil.
@@ -132,8 +148,8 @@ func (running *replay) findMember(access *Access) *replayedMember {
 	return running.byName[setKey{access.Inode.Links[0].Directory, string(access.Inode.Links[0].Name)}]
 }
 
-// observeReplays reports whether a running replay has predicted access.
-func (plan *planner) observeReplays(access *Access) (isPredicted bool) {
+// observeReplays reports whether a running replay has predicted access, and whether one of a recorded set has.
+func (plan *planner) observeReplays(access *Access) (isPredicted, isRecorded bool) {
 	for _, running := range plan.replays {
 		member := running.findMember(access)
 		if member == nil {
@@ -145,9 +161,9 @@ func (plan *planner) observeReplays(access *Access) (isPredicted bool) {
 				isCovered = plan.markUsed(running, member, access, unitIndex, pages) && isCovered
 			}
 		}
-		isPredicted = isPredicted || isCovered
+		isPredicted, isRecorded = isPredicted || isCovered, isRecorded || isCovered && running.follower == nil
 	}
-	return isPredicted
+	return isPredicted, isRecorded
 }
 
 // forgiveStall reports whether a stall on the WAN that no replay has predicted is one of the first of a replay in use.
@@ -163,7 +179,10 @@ func (plan *planner) forgiveStall() bool {
 
 // isReplayed reports whether a replay knows which pages of the file id are read, so that the others need no guess.
 func (plan *planner) isReplayed(id uint64) bool {
-	return slices.ContainsFunc(plan.replays, func(running *replay) bool { return running.isExact() && running.members[id] != nil })
+	return slices.ContainsFunc(plan.replays, func(running *replay) bool {
+		member := running.members[id]
+		return member != nil && running.isExact() && (running.follower == nil || member.hasPages)
+	})
 }
 
 func (running *replay) isExact() bool { return len(running.inexact) < maxInexactCount }
@@ -206,7 +225,8 @@ func (plan *planner) markUsed(running *replay, member *replayedMember, used *Acc
 	if finishedAt := running.finishedAt[index]; isMissed && finishedAt != 0 && finishedAt <= used.MissedAt && (access.IsMember() || plan.isWANStall(used)) {
 		running.rewindCursor(plan.now)
 	}
-	return true
+	// References that are never used can exhaust the lead, and the guesses must then take over.
+	return running.follower == nil || index < running.cursor
 }
 
 // rewindCursor admits the set again, after an application has missed what had been requested. A failed request or a
@@ -229,6 +249,9 @@ func (plan *planner) planReplays() {
 	plan.replays = slices.DeleteFunc(plan.replays, func(running *replay) bool { return plan.now.Sub(running.lastUse) > replayTimeout })
 	for _, running := range slices.Backward(plan.replays) {
 		if plan.now.Sub(running.lastUse) < replayPause && !plan.isPaused() {
+			if running.follower != nil {
+				plan.followReferences(running)
+			}
 			plan.admitAccesses(running)
 			plan.replayMissingNames(running)
 			running.waiting = slices.DeleteFunc(running.waiting, func(index int) bool { return plan.requestPages(running, index) })
@@ -287,6 +310,9 @@ func (plan *planner) loadMember(running *replay, index int) {
 	if member.InlineLength > 0 || fragment.IsDirectory(member.ID) {
 		options.maxContent = fragment.MaxInlineLength
 	}
+	if running.follower != nil && fragment.IsDirectory(member.ID) {
+		options.listedFileBytes = referencedFileBytes
+	}
 	running.loadCount++
 	plan.loadFragment(member.ID, options, fileCost+int64(member.InlineLength), func(float64) {
 		running.loadCount--
@@ -327,14 +353,14 @@ func (plan *planner) requestAccess(running *replay, index int, inode *pb.Inode, 
 		return false
 	}
 	access := running.set.Accesses[index]
-	added := &request{file: inode, budget: budget, class: pb.Class_CLASS_PREFETCH, isExact: running.isExact() && index >= minExactIndex}
+	added := &request{file: inode, budget: budget, class: pb.Class_CLASS_PREFETCH, isExact: running.isExact() && running.follower == nil && index >= minExactIndex}
 	var byteCount int64
 	for start, end := range access.IterateRanges() {
 		if end = min(end, inode.Size); start < end {
 			added.ranges, byteCount = append(added.ranges, Range{start, end}), byteCount+int64(end-start)
 		}
 	}
-	added.isForMount = running.isInMount[index] || running.mountBytes < plan.maxMountBytes
+	added.isForMount = running.isInMount[index] || running.mountBytes < plan.maxMountBytes && running.follower == nil
 	if added.isForMount && !running.isUsed[index] && !running.isInMount[index] {
 		running.isInMount[index], running.mountBytes = true, running.mountBytes+getAccessCost(access)
 	}

@@ -21,7 +21,7 @@ const (
 	entryBytes    = 48
 )
 
-// request is a Load, the ranges of a file, or a request for a working set.
+// request is a Load, the ranges of a file, a request for a working set, or the scan of a file for references.
 type request struct {
 	load   *pb.Load
 	file   *pb.Inode
@@ -30,6 +30,7 @@ type request struct {
 	isForMount, isExact, isBulk bool
 	directory                   uint64
 	workingSet                  *pb.StoredWorkingSet
+	scanned                     *pb.Inode
 
 	budget *account
 	class  pb.Class
@@ -39,9 +40,10 @@ type request struct {
 	callbacks []func(wanShare float64)
 
 	// These are the result.
-	wanBytes int64
-	answer   *pb.StoredWorkingSet
-	err      error
+	wanBytes   int64
+	answer     *pb.StoredWorkingSet
+	references []reference
+	err        error
 }
 
 // loadOptions are the fields of a Load besides its fragments, and where it is charged.

@@ -13,6 +13,7 @@ type Cached struct {
 	// HasData reports that the inline content of a file, or all Entries of a directory, are cached too.
 	HasData bool
 	Entries []*pb.Entry
+	Content []byte
 }
 
 // Range is the bytes [Start, End) of a file.
@@ -50,6 +51,8 @@ type Source interface {
 	// LoadFragments returns the number of bytes that crossed the WAN because of this call. So does LoadRanges.
 	LoadFragments(ctx context.Context, load *pb.Load, class pb.Class) (wanBytes int64)
 	LoadRanges(ctx context.Context, load RangeLoad, class pb.Class) (wanBytes int64)
+	// ReadText returns the extents of file, which an application has just read, or nil unless IsText accepts them.
+	ReadText(ctx context.Context, file *pb.Inode) []byte
 	// CallWorkingSet sends request to the owner of directory. The answer is nil if there is no set.
 	CallWorkingSet(ctx context.Context, directory uint64, request *pb.StoredWorkingSet) (*pb.StoredWorkingSet, error)
 }

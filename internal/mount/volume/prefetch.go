@@ -62,7 +62,7 @@ func (source prefetchSource) GetCached(id uint64) prefetch.Cached {
 	if view.Inode == nil {
 		return prefetch.Cached{}
 	}
-	return prefetch.Cached{Inode: view.Inode, Site: getDataSite(view), HasData: hasData, Entries: view.Entries}
+	return prefetch.Cached{Inode: view.Inode, Site: getDataSite(view), HasData: hasData, Entries: view.Entries, Content: view.Content}
 }
 
 func (source prefetchSource) GetParent(directory uint64) uint64 {
@@ -115,6 +115,16 @@ func (source prefetchSource) LoadFragments(ctx context.Context, load *pb.Load, c
 	}
 	group.Wait()
 	return int64(wanBytes)
+}
+
+func (source prefetchSource) ReadText(ctx context.Context, file *pb.Inode) (content []byte) {
+	for _, length := range []uint64{min(prefetch.TextProbeLength, file.Size), file.Size} {
+		content = make([]byte, length)
+		if _, err := source.volume.blocks.Read(ctx, file.Id, fragment.ClipSlices(file.Slices, 0, length), content, 0, nil); err != nil || !prefetch.IsText(content) {
+			return nil
+		}
+	}
+	return content
 }
 
 func (source prefetchSource) CallWorkingSet(ctx context.Context, directory uint64, request *pb.StoredWorkingSet) (*pb.StoredWorkingSet, error) {
