@@ -24,6 +24,8 @@ FRAME_COUNT = 192
 TIMEOUT_SECONDS = 900
 LINK_BYTES_PER_SECOND = 125e6
 WARM_ROUND_COUNT = 3
+# The group "scene" loads no shot of this sequence. The two sequences share a third of their assets.
+SECOND_SEQUENCE_SHOT = 4
 # No name or attribute that the kernel has cached under a lease outlasts this pause.
 LEASE_SECONDS = 3
 Json = dict[str, Any]
@@ -174,6 +176,9 @@ class Benchmark:
         versions = [*root.glob("library/*/*/v[0-9]*"), *root.glob("library/*/*/textures/v[0-9]*")]
         with ThreadPoolExecutor(16) as executor:
             self.measure_case("seal_versions", lambda: {"count": len(list(executor.map(self.seal_tree, versions)))})
+        self.measure_load("sealed_scene_unseen", "vancouver-1", SECOND_SEQUENCE_SHOT)
+        time.sleep(10)
+        self.measure_load("sealed_scene_handover", "tokyo-1", SECOND_SEQUENCE_SHOT)
         tree_bytes = sum(path.lstat().st_size for path in self.environment.rglob("*") if not path.is_dir())
         self.measure_import("sealed_import_unseen", software)["transfer_seconds"] = round(tree_bytes / LINK_BYTES_PER_SECOND, 1)
         self.compare_warm_cases(self.measure_import, {"sealed_import_local_disk": self.environment, "sealed_import_warm": software})

@@ -278,7 +278,9 @@ func (plan *planner) planRequests(now clock.Instant) []*request {
 	if plan.now.Sub(plan.lastUse) < activeTimeout {
 		plan.pruneTree()
 		plan.planSequences()
-		if !plan.isPaused() && plan.now >= plan.overloadedUntil {
+		if plan.isFollowingReferences() {
+			plan.clearCredit()
+		} else if !plan.isPaused() && plan.now >= plan.overloadedUntil {
 			plan.planSpeculation()
 		}
 	}

@@ -27,6 +27,10 @@ const (
 	maxPrefixMatchCount = 32
 	// maxMountPointDepth bounds the components of an absolute path that precede the root.
 	maxMountPointDepth = 4
+	// Guesses pause while minFollowedCount references are on their way.
+	minFollowedCount = 16
+	// While the link has room, each round adds earlyFileCount files without waiting for the walks of a lower depth.
+	earlyFileCount = 16
 	// referencedFileBytes of its files come with each directory on the way.
 	referencedFileBytes = 64 << 10
 )
@@ -95,6 +99,16 @@ func (plan *planner) getFollowingReplay() *replay {
 	return started
 }
 
+// isFollowingReferences reports whether many references are on their way. Guesses would mostly name other files, and
+// delay these at the nodes.
+func (plan *planner) isFollowingReferences() bool {
+	running := plan.findReplay(setKey{})
+	if running == nil || plan.now.Sub(running.lastUse) >= activeTimeout || running.cursor < len(running.isUsed) && running.loadCount+len(running.waiting) == 0 {
+		return false
+	}
+	return len(running.follower.walks)+len(running.waiting) >= minFollowedCount
+}
+
 // planScans scans the queued files, once the applications wait for the WAN and no recorded set can arrive.
 func (plan *planner) planScans() {
 	if plan.lastWANStall == 0 || plan.now.Sub(plan.lastWANStall) > activeTimeout || plan.storeCount > 0 || plan.isPaused() {
@@ -160,13 +174,19 @@ func (plan *planner) followReferences(running *replay) {
 	}
 	state.walks = waiting
 	slices.SortStableFunc(state.files, func(a, b referencedFile) int { return a.fileDepth - b.fileDepth })
-	for ; len(state.files) > 0 && state.files[0].fileDepth <= minDepth; state.files = state.files[1:] {
-		if member := state.files[0].member; member.inode != nil {
-			for unitIndex, pages := range workingset.IterateUnits(0, int(member.inode.Size)) {
-				running.set.AddPages(member.Member, unitIndex, pages)
-			}
+	count := 0
+	if len(running.waiting) == 0 && running.cursor == len(running.isUsed) { // The link has room.
+		count = min(len(state.files), earlyFileCount)
+	}
+	for count < len(state.files) && state.files[count].fileDepth <= minDepth {
+		count++
+	}
+	for _, file := range state.files[:count] {
+		for unitIndex, pages := range workingset.IterateUnits(0, int(file.member.inode.GetSize())) {
+			running.set.AddPages(file.member.Member, unitIndex, pages)
 		}
 	}
+	state.files = state.files[count:]
 	running.addAccesses(plan.maxNodeCount)
 }
 
