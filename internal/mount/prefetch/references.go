@@ -63,6 +63,9 @@ type follower struct {
 	files []referencedFile
 	// isFollowed has the files that have been scanned or queued.
 	isFollowed map[uint64]bool
+	// maxDepth is the highest fileDepth so far. hasNewOpens states that an application has opened a member since the last round.
+	maxDepth    int
+	hasNewOpens bool
 }
 
 // observeText queues the file of access if the application has read it to its end. Inline content is read at the open.
@@ -114,26 +117,35 @@ func (plan *planner) planScans() {
 	if plan.lastWANStall == 0 || plan.now.Sub(plan.lastWANStall) > activeTimeout || plan.storeCount > 0 || plan.isPaused() {
 		return
 	}
-	for _, scan := range plan.scans {
-		if plan.now.Sub(scan.readAt) <= activeTimeout && !plan.isRecorded(scan.inode.Id) {
-			plan.scanFile(plan.getFollowingReplay(), scan.inode)
-		}
+	// A recorded file waits until its set has proved to be incomplete.
+	isIncomplete := slices.ContainsFunc(plan.replays, func(running *replay) bool {
+		return running.follower == nil && running.forgivenCount == forgivenStallCount
+	})
+	fileDepth := 1
+	if running := plan.findReplay(setKey{}); running != nil { // The applications have overtaken the walks, which come first.
+		fileDepth = min(max(running.follower.maxDepth, 1), maxReferenceDepth/2)
 	}
-	plan.scans = slices.Delete(plan.scans, 0, len(plan.scans))
+	plan.scans = slices.DeleteFunc(plan.scans, func(scan queuedScan) bool {
+		isExpired, isDue := plan.now.Sub(scan.readAt) > activeTimeout, isIncomplete || !plan.isRecorded(scan.inode.Id)
+		if isDue && !isExpired {
+			plan.scanFile(plan.getFollowingReplay(), scan.inode, fileDepth)
+		}
+		return isDue || isExpired
+	})
 }
 
-func (plan *planner) scanFile(running *replay, file *pb.Inode) {
+func (plan *planner) scanFile(running *replay, file *pb.Inode, fileDepth int) {
 	if running.follower.isFollowed[file.Id] {
 		return
 	}
 	running.follower.isFollowed[file.Id] = true
 	directory := file.Links[0].Directory
 	if len(file.Slices) == 0 {
-		plan.addWalks(running, directory, scanReferences(plan.view.GetCached(file.Id).Content), 1)
+		plan.addWalks(running, directory, scanReferences(plan.view.GetCached(file.Id).Content), fileDepth)
 		return
 	}
 	added := &request{scanned: file}
-	added.callbacks = append(added.callbacks, func(float64) { plan.addWalks(running, directory, added.references, 1) })
+	added.callbacks = append(added.callbacks, func(float64) { plan.addWalks(running, directory, added.references, fileDepth) })
 	plan.addRequest(added)
 }
 
@@ -141,7 +153,7 @@ func (plan *planner) addWalks(running *replay, directory uint64, references []re
 	for _, found := range references {
 		added := walk{directory: directory, isPrefix: found.isPrefix, fileDepth: fileDepth}
 		if plan.prependPath(&added, found.path) && uint64(len(running.follower.walks)) < plan.maxNodeCount/8 {
-			running.follower.walks = append(running.follower.walks, added)
+			running.follower.walks, running.follower.maxDepth = append(running.follower.walks, added), max(running.follower.maxDepth, fileDepth)
 		}
 	}
 }
@@ -163,22 +175,37 @@ func (plan *planner) prependPath(current *walk, path string) bool {
 	return true
 }
 
+// getRank orders the pages of a follower's members. The rest of a file that an application has opened comes first.
+func (member *replayedMember) getRank(fileDepth int) int {
+	if member.isOpened {
+		return 0
+	}
+	return fileDepth
+}
+
 // followReferences advances the walks as far as the mount has their fragments, and adds those that it lacks to the set.
 func (plan *planner) followReferences(running *replay) {
 	state, minDepth := running.follower, math.MaxInt
 	var waiting []walk
-	for index := 0; index < len(state.walks); index++ { // A walk can add others.
-		if current := state.walks[index]; !plan.advanceWalk(running, &current) {
+	for len(state.walks) > 0 { // A walk can add others.
+		current := state.walks[0]
+		state.walks = state.walks[1:]
+		if !plan.advanceWalk(running, &current) {
 			waiting, minDepth = append(waiting, current), min(minDepth, current.fileDepth)
 		}
 	}
 	state.walks = waiting
-	slices.SortStableFunc(state.files, func(a, b referencedFile) int { return a.fileDepth - b.fileDepth })
+	if state.hasNewOpens {
+		state.hasNewOpens = false
+		getRank := func(index int) int { return running.states[running.set.Accesses[index].Member].getRank(1) }
+		slices.SortStableFunc(running.waiting, func(a, b int) int { return getRank(a) - getRank(b) })
+	}
+	slices.SortStableFunc(state.files, func(a, b referencedFile) int { return a.member.getRank(a.fileDepth) - b.member.getRank(b.fileDepth) })
 	count := 0
 	if len(running.waiting) == 0 && running.cursor == len(running.isUsed) { // The link has room.
 		count = min(len(state.files), earlyFileCount)
 	}
-	for count < len(state.files) && state.files[count].fileDepth <= minDepth {
+	for count < len(state.files) && state.files[count].member.getRank(state.files[count].fileDepth) <= minDepth {
 		count++
 	}
 	for _, file := range state.files[:count] {
@@ -186,7 +213,7 @@ func (plan *planner) followReferences(running *replay) {
 			running.set.AddPages(file.member.Member, unitIndex, pages)
 		}
 	}
-	state.files = state.files[count:]
+	state.files, state.hasNewOpens = state.files[count:], state.hasNewOpens || count > 0 && state.files[0].member.isOpened
 	running.addAccesses(plan.maxNodeCount)
 }
 
@@ -253,6 +280,9 @@ func (plan *planner) enterFile(running *replay, current *walk, member *replayedM
 		plan.addWalks(running, current.directory, scanReferences(cached.Content), current.fileDepth+1)
 	case cached.Inode.Size <= maxReferencedLength && !member.hasPages && cached.Site != plan.site:
 		member.hasPages, member.inode = true, omitXattrs(cached.Inode)
+		if known := plan.files[member.ID]; known != nil && known.isOpened { // The application was faster than the walk.
+			member.isOpened, state.hasNewOpens = true, true
+		}
 		state.files = append(state.files, referencedFile{member, current.fileDepth})
 	}
 	return false

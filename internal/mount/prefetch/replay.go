@@ -84,6 +84,7 @@ type replayedMember struct {
 	isLoaded, isRenamed bool
 	// hasPages states that a follower fetches the whole file.
 	hasPages bool
+	isOpened bool
 }
 
 func getAccessCost(access workingset.Access) int64 {
@@ -154,6 +155,9 @@ func (plan *planner) observeReplays(access *Access) (isPredicted, isRecorded boo
 		member := running.findMember(access)
 		if member == nil {
 			continue
+		}
+		if running.follower != nil && !member.isOpened && (access.Kind == KindOpen || access.Kind == KindRead) {
+			member.isOpened, running.follower.hasNewOpens = true, true
 		}
 		isCovered := plan.markUsed(running, member, access, 0, workingset.Pages{})
 		if access.Kind == KindRead && len(access.Inode.Slices) > 0 {
@@ -360,7 +364,7 @@ func (plan *planner) requestAccess(running *replay, index int, inode *pb.Inode, 
 			added.ranges, byteCount = append(added.ranges, Range{start, end}), byteCount+int64(end-start)
 		}
 	}
-	added.isForMount = running.isInMount[index] || running.mountBytes < plan.maxMountBytes && running.follower == nil
+	added.isForMount = running.isInMount[index] || running.mountBytes < plan.maxMountBytes
 	if added.isForMount && !running.isUsed[index] && !running.isInMount[index] {
 		running.isInMount[index], running.mountBytes = true, running.mountBytes+getAccessCost(access)
 	}
