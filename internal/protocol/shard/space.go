@@ -81,7 +81,11 @@ func newMoveBackoff(term *termContext) *moveBackoff {
 // recordMoveFailure records that the extents of id could not be copied.
 func (delays *moveBackoff) recordMoveFailure(id uint64, failure *pb.Reply) {
 	previous, _ := delays.moveFailures.Peek(id)
-	backoff := min(max(2*previous.backoff, baseMoveBackoff), maxMoveBackoff)
+	backoff := previous.backoff
+	// A command attempts a move during its delay too. A few of them in one outage must not add up to the longest delay.
+	if !delays.isBackingOff(id) || backoff == 0 {
+		backoff = min(max(2*backoff, baseMoveBackoff), maxMoveBackoff)
+	}
 	delays.moveFailures.Add(id, moveFailure{failure.Detail, delays.env.Now().Add(backoff), backoff})
 }
 
