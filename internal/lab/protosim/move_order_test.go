@@ -87,3 +87,20 @@ func TestAcceptedMoveWaitsForLockUntilItsTimeout(t *testing.T) {
 		fixture.requirePlacement(unlockedLast, "has failed: a lock")
 	})
 }
+
+// Each command fails to stage the file's extent, which must not add up to the longest delay of the accepted move.
+func TestRefusedCommandsDoNotDelayAcceptedMove(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		owner, ids := started.mounts[0], []uint64{started.sourceFile}
+		heal := cutSite(sim.getSite(2))
+		owner.runTask(func() {
+			for range 12 {
+				owner.requestMove(ids, 2, true)
+			}
+			owner.requestMove(ids, 2, false)
+		})
+		heal()
+		sim.waitUntil("the accepted move has ended", time.Minute, func() bool { return sim.findOwner(started.sourceFile) == 2 })
+	})
+}
