@@ -42,3 +42,25 @@ Appends above 50 ms at the owner's site, beside an idle descriptor 150 ms away, 
 
 Those first appends remain a loss. So does a writer that opens the file for each append, which leaves the lease free in between.
 A file with an `O_RDWR` descriptor is still restored without end, because it would otherwise keep the marker.
+
+## The same for `O_RDWR`
+
+A log of each step showed two races behind the wrong positions without the wait, which had only hidden them.
+
+| Race | Fix |
+|---|---|
+| The hold ended because a concurrent restoration had announced the size, which the kernel had not stored yet. | A size that may still be the marker needs a lookup, and no restoration runs beside a hold. |
+| A further recall set the marker just as the hold ended, and took its own hold only after that. | The hold precedes the marker, as under a file lock. An append that gets the inode's lock first has the old size. |
+
+Repeating the hold's attempt while a recall was in progress did not suffice: 4 of 5 runs of 200 turns still had a wrong position, because the recall can begin after the check. With both fixes, 2,000 of 2,000 were exact.
+An idle `O_RDWR` appender now yields like any other. It keeps the marker until the writer releases, where it had it between restorations before.
+
+FIGURES
+
+A turn across the WAN is one round trip for the write lease, whose recall the other mount acknowledges, and half of one plus a commit until that mount has the size. At 10fae959 the owner executed these writes and nobody fetched a size, so nearly every position was wrong.
+Executing them at the owner again would save one round trip in a pair, if its reply brought a lease. That was not built.
+
+## The farm's log
+
+Its p95 of 0.62 s against 0.25 s was not reproduced. With 32 threads on two mounts that open a log 150 ms away, seek to its end and append, the p95 was 3.7 and 3.0 s at 10fae959, and 3.6 and 3.4 s now; the medians were 4 to 6 ms.
+Most of that is `SEEK_END`, which holds the inode's lock for a round trip until the file has moved.

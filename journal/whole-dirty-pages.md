@@ -62,7 +62,8 @@ This is a margin and no proof, and for a paused mount with about 100 MiB of dirt
 | Trigger | State |
 |---|---|
 | Compaction, and its request to release the lease, 10 s after an overwrite | Deferred for 10 minutes per lease (`shard/mappedlease.go`). The lease keeps all its extents, so that cannot be unlimited. An end needs a commit that renews the fence, and a rewrite that recalls nothing. |
-| A move, also the one to the site that commits a file's first extents | Remains. Without it those extents would cross the WAN. |
+| An automatic move | Deferred like a compaction (`TestAutomaticMoveWaitsForAMapping`), so each commit of such a file can cross the WAN for 10 minutes. A move that was staged before the first page is not stopped. |
+| The command `move`, and the move to the site that commits a file's first extents | Remain. Without the latter, those extents would cross the WAN. |
 | A shard or site cache with 524,288 leases recalls the oldest | Remains. |
 | The mount's metadata cache | It evicts the least recently used, and each check of the lease, every 2 s, is a use. |
 | A late renewal, or the watchdog | Remain: the pages would be stale. |

@@ -24,6 +24,7 @@ var regressionCases = []regressionCase{
 	{"creates", bothInterfaces, (*trial).runCreates},
 	{"saves", bothInterfaces, (*trial).runSaves},
 	{"writes", bothInterfaces, (*trial).runWrites},
+	{"turns", mountOnly, (*trial).runTurns},
 	{"remote-changes", bothInterfaces, (*trial).runRemoteChanges},
 	{"locks", bothInterfaces, (*trial).runLocks},
 	{"listings", bothInterfaces, (*trial).runListings},

@@ -26,6 +26,8 @@ const (
 	appendCount      = 4000
 	syncedWriteCount = 150
 	localLockCount   = 100
+	localTurnCount   = 40
+	remoteTurnCount  = 10
 	remoteLockCount  = 4
 )
 
@@ -105,6 +107,10 @@ func (t *trial) runWrites() error {
 	if err != nil {
 		return err
 	}
+	return t.verifyContent(logPath, expected)
+}
+
+func (t *trial) verifyContent(logPath string, expected []byte) error {
 	actual, err := t.owner[1].ReadFile(t.ctx, logPath)
 	if err == nil && !bytes.Equal(actual, expected) {
 		err = fmt.Errorf("%q has %d bytes that differ from the %d written", logPath, len(actual), len(expected))
@@ -168,4 +174,31 @@ func (t *trial) measureMove(name string, layout treeLayout) error {
 		err = fmt.Errorf("after the move to %s, the bytes of %q are owned as %v", destinationSite, root, location.BytesBySite)
 	}
 	return errors.Join(err, t.verifyTree(t.remote[0], root, files))
+}
+
+// runTurns has two mounts append to one open log in turns, within a site and between two, without and with read access.
+func (t *trial) runTurns() error {
+	return errors.Join(
+		t.measureTurns("local", t.owner[1], os.O_WRONLY, localTurnCount), t.measureTurns("local-readable", t.owner[1], os.O_RDWR, localTurnCount),
+		t.measureTurns("remote", t.remote[0], os.O_WRONLY, remoteTurnCount), t.measureTurns("remote-readable", t.remote[0], os.O_RDWR, remoteTurnCount))
+}
+
+func (t *trial) measureTurns(name string, partner fileStore, accessMode, turnCount int) error {
+	logPath, expected := path.Join(t.root, name), []byte("header\n")
+	if err := t.owner[0].WriteFile(t.ctx, logPath, expected, 0o644); err != nil {
+		return err
+	}
+	err := t.useFile(t.owner[0], logPath, accessMode|os.O_APPEND, func(first storedFile) error {
+		return t.useFile(partner, logPath, accessMode|os.O_APPEND, func(second storedFile) error {
+			return t.measureRepeated(name, t.scaleCount(turnCount), func(index int) error {
+				line := fmt.Appendf(nil, "%063d\n", index)
+				expected = append(expected, line...)
+				return writeContent([]storedFile{first, second}[index%2], line)
+			})
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return t.verifyContent(logPath, expected)
 }

@@ -35,3 +35,24 @@ func TestCompactionWaitsForAMappingButNotForGood(t *testing.T) {
 		}
 	})
 }
+
+func TestAutomaticMoveWaitsForAMapping(t *testing.T) {
+	for isMapping, expectedSite := range map[bool]uint32{false: 2, true: 1} {
+		runPlacementScenario(t, func(fixture *placementFixture) {
+			far, file := fixture.far, fixture.files[1]
+			far.isMapping = isMapping
+			far.runTask(func() {
+				granted, _ := far.acquireWriteLease(file, false)
+				for range 20 {
+					pending := &buffer{file: file, fence: granted.inode.Writer.Fence}
+					far.addWrite(pending, write{}, true)
+					far.commitBuffer(pending, false)
+				}
+			})
+			fixture.runFor(5 * time.Second)
+			if site := fixture.findOwner(file); site != expectedSite {
+				fixture.reportViolation("with isMapping %t, site %d owns the file, expected site %d", isMapping, site, expectedSite)
+			}
+		})
+	}
+}

@@ -3,9 +3,11 @@ package kernelcache
 import (
 	"context"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
-// An append reads the kernel's size under the inode's lock. So the mount holds that lock from before it acknowledges a recall until it
+// An append reads the kernel's size under the inode's lock. So the mount holds that lock from before a recall sets the marker until it
 // has fetched the new size, and an append that follows the other mount's change waits for that size. No byte depends on a hold.
 //
 // It costs round trips, and cannot help appends that overlap. So it is left out where mounts do not take turns (journal/bug-310-size-marker.md).
@@ -61,7 +63,8 @@ func (pages *pageState) admitHold() bool {
 	state, now := &pages.restoration.holds, getNow()
 	state.recordRecall()
 	hasRaced := state.racedAt != 0 && now < state.racedAt.addDuration(raceDuration)
-	return pages.needsRestoration() && !pages.hasLockedRequest() && !pages.size.isResizePending && !hasRaced && state.count <= maxHoldCount
+	needsSize := pages.needsRestoration() || pages.hasMarkableAppender()
+	return needsSize && !pages.hasLockedRequest() && !pages.size.isResizePending && !hasRaced && state.count <= maxHoldCount
 }
 
 // admitLockedHold is admitHold under a file lock. A request with GuardSize needs no hold.
@@ -137,7 +140,7 @@ func (cache *Cache) demandSize(file uint64) {
 	cache.waitForRecalls(file)
 	sleepFor(minRestorationDelay) // The recall is acknowledged first.
 	// This fails instead of fencing a silent writer.
-	if cache.backend.PrefetchReadLease(context.Background(), file, cache.getHoldUrgency(file)) != nil {
+	if cache.backend.PrefetchReadLease(context.Background(), file, volume.OverrideWithholding) != nil {
 		return
 	}
 	if cache.backend.GetLeaseExpiry(file) != 0 || cache.backend.AcquireReadLease(context.Background(), file) == nil {

@@ -153,7 +153,7 @@ func (pages *pageState) hasGrace() bool {
 func (cache *Cache) revokeIfUncovered(file uint64) {
 	var isUncovered bool
 	if cache.updateNode(file, func(node *node) { isUncovered = node.pages.userCount > 0 && node.pages.expiry == 0 }); isUncovered {
-		cache.recallFile(file)
+		cache.recallFile(file, false)
 	}
 }
 

@@ -51,12 +51,7 @@ func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
 		waits.Go(func() error { cache.expireOwnNames(names); return nil })
 	}
 	if hasUsers {
-		waits.Go(func() error {
-			if isLocked := cache.recallFile(nodeID); !isLocked {
-				cache.holdAppends(nodeID, (*pageState).admitHold, settleDuration)
-			}
-			return nil
-		})
+		waits.Go(func() error { cache.recallFile(nodeID, true); return nil })
 		return
 	}
 	cache.invalidateAttributes(nodeID)

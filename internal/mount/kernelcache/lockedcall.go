@@ -240,7 +240,7 @@ func (cache *Cache) replaceOutdatedSize(file uint64, imposed *imposedSize) {
 		}
 	})
 	if !isReplaced {
-		cache.recallFile(file)
+		cache.recallFile(file, false)
 		cache.updateNode(file, func(node *node) { node.pages.revocationCount-- })
 	}
 }

@@ -67,7 +67,12 @@ func (cache *Cache) scheduleRestoration(file uint64, pages *pageState) {
 	}
 	state.isScheduled, state.delay = true, min(max(2*state.delay, minRestorationDelay), contentionDuration)
 	startTimer(state.delay, func() {
-		cache.restoreSizeInSlot(file)
+		// A hold fetches the size itself. A second request would only cost messages.
+		var hasHold bool
+		cache.updateNode(file, func(node *node) { hasHold = node.pages.restoration.holds.current != nil })
+		if !hasHold {
+			cache.restoreSizeInSlot(file)
+		}
 		cache.updateNode(file, func(node *node) {
 			node.pages.restoration.isScheduled, node.pages.restoration.attemptedAt = false, getNow()
 			cache.scheduleRestoration(file, &node.pages)
@@ -81,7 +86,9 @@ func (cache *Cache) restoreSize(file uint64) {
 		var isNeeded, hasUsers bool
 		var urgency volume.LeaseUrgency
 		cache.waitWhile(file, leaseTimeout, func(pages *pageState) bool {
-			isNeeded, hasUsers, urgency = pages.needsRestoration(), pages.userCount > 0, pages.getRestorationUrgency()
+			// The lookup of a concurrent call can have announced a size that the kernel has not stored yet.
+			isNeeded = pages.needsRestoration() || pages.hasMarkableAppender() && pages.size.mayExceed(SizeMarker-1)
+			hasUsers, urgency = pages.userCount > 0, pages.getRestorationUrgency()
 			return isNeeded && pages.revocationCount > 0
 		})
 		if !isNeeded {

@@ -96,20 +96,22 @@ func (pages *pageState) outdateUnsavedPages() {
 	}
 }
 
-// recallFile is revokeFile for a recall, and for any other revocation outside a request. isLocked is the result of hasLockedAppender, with which a hold precedes the marker.
-func (cache *Cache) recallFile(file uint64) (isLocked bool) {
+// recallFile is revokeFile for a recall, and for any other revocation outside a request. A hold can precede the marker under
+// a file lock, and with mayBeChanged, which states that another mount may be about to change file.
+func (cache *Cache) recallFile(file uint64, mayBeChanged bool) {
 	pages := cache.updatePages(file, func(node *node) {
 		if node.openCount > 0 {
 			node.pages.recallingCount++
 		}
 	})
-	if isLocked = cache.hasLockedAppender(file); isLocked {
+	if cache.hasLockedAppender(file) {
 		cache.holdAppends(file, (*pageState).admitLockedHold, lockedHoldTimeout)
+	} else if mayBeChanged {
+		cache.holdAppends(file, (*pageState).admitHold, settleDuration)
 	}
 	if cache.revokeFile(file); pages != nil {
 		cache.updateNode(file, func(*node) { pages.recallingCount-- })
 	}
-	return isLocked
 }
 
 // IsDropUrgent reports whether a drop of the pages of file must not wait until their stores are applied. That needs the write
@@ -186,7 +188,7 @@ func (cache *Cache) WriteBackPages(file uint64, stopFills func()) {
 	})
 	cache.serveWaitingReaders(file)
 	cache.updateNode(file, func(node *node) { node.pages.stopFills = stopFills })
-	cache.recallFile(file)
+	cache.recallFile(file, false)
 	cache.updateNode(file, func(node *node) { node.pages.stopFills = nil })
 	stopFills()
 	cache.DropPages(file)

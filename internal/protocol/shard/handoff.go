@@ -161,10 +161,10 @@ func (handoffs *handoffManager) cancelMoves(fragments []uint64, destination uint
 	}
 }
 
-// isContradicted reports whether a command has cancelled attempt or ordered another destination, or a hold forbids it.
+// isContradicted reports whether a command has cancelled attempt or ordered another destination, or a hold or a mapping forbids it.
 // Only a command moves a held fragment.
 func (handoffs *handoffManager) isContradicted(attempt *move) bool {
-	if state.IsOrderedElsewhere(handoffs.view.GetMoveOrder(attempt.candidate.Fragment), attempt.channel.site) {
+	if state.IsOrderedElsewhere(handoffs.view.GetMoveOrder(attempt.candidate.Fragment), attempt.channel.site) || handoffs.compactor.defersMove(attempt.candidate) {
 		return true
 	}
 	holdSite := handoffs.view.GetHeader(attempt.candidate.Fragment).GetHoldSite()

@@ -213,7 +213,7 @@ func (placer *placer) moveToWriter(file uint64, site uint32) bool {
 	if placer.getTimeSinceMove(inode) < dwell {
 		return false
 	}
-	attempts := placer.handoffs.startMoves(peer, []*pb.ReleaseCandidate{{Fragment: file, ReversalCount: reversalCount, Reason: "the site wrote its content"}})
+	attempts := placer.handoffs.startMoves(peer, []*pb.ReleaseCandidate{{Fragment: file, ReversalCount: reversalCount, Reason: firstContentReason}})
 	if len(attempts) == 0 || attempts[0].channel.site != site || !placer.handoffs.prioritizeMove(attempts[0]) {
 		return false
 	}
