@@ -55,7 +55,17 @@ A log of each step showed two races behind the wrong positions without the wait,
 Repeating the hold's attempt while a recall was in progress did not suffice: 4 of 5 runs of 200 turns still had a wrong position, because the recall can begin after the check. With both fixes, 2,000 of 2,000 were exact.
 An idle `O_RDWR` appender now yields like any other. It keeps the marker until the writer releases, where it had it between restorations before.
 
-FIGURES
+Mean ms per append of two mounts in turns, in three alternating runs on three loaded cores. The round trip between the sites is 40 ms.
+
+| | 10fae959 | With the wait | Now |
+|---|---|---|---|
+| One site, `O_WRONLY` | 4.5, 2.8, 2.8 | 6.3, 6.7, 10.7 | 4.9, 6.0, 6.3 |
+| One site, `O_RDWR` | 5.3, 5.8, 3.2 | 49.7, 50.2, 51.3 | 9.4, 7.5, 8.6 |
+| Two sites, `O_WRONLY` | 35, 34, 34 | 77, 74, 85 | 72, 72, 74 |
+| Two sites, `O_RDWR` | 46, 38, 46 | 104, 138, 136 | 79, 77, 79 |
+| Wrong positions, of 480 | 465 | 9 | 0 |
+
+Beside an idle `O_RDWR` appender, 10 appends in the first 1.2 s of 9 s were slow, instead of 13 that continued every 2 s. If the file's attributes still have a timeout from before the `open`, the first turn waits for its end, up to 750 ms.
 
 A turn across the WAN is one round trip for the write lease, whose recall the other mount acknowledges, and half of one plus a commit until that mount has the size. At 10fae959 the owner executed these writes and nobody fetched a size, so nearly every position was wrong.
 Executing them at the owner again would save one round trip in a pair, if its reply brought a lease. That was not built.

@@ -43,3 +43,11 @@ The first checker reported an early end of file in 10 of 200 runs. That was its 
 | 336 | A lookup has stored a size and waits for a page. Its READ needs the write lease, and the file grows before it gets that. | A success would be zeroed. A failure frees the page, but the faulting thread locks it again before the woken lookup does, and the third failure is `SIGBUS`. |
 
 These are arguments from traces, and no exhaustive search. `TestKnownIssuesAreReproduced` keeps each of them.
+
+## The state machine
+
+`coherence.File` now has all that the mount knows of the kernel's size and pages: the bounds, the marker, the readable and former sizes, the truncation in progress, the version of the pages and the padded page.
+Those fields are private, and `HandleEvent` is the only function that changes them. It takes the time as an argument, returns a set of actions, and allocates nothing for an unchanged file.
+
+The waits are not in it. `kernelcache` still polls, and keeps the calls in progress with their threads, the leases and the queued READ requests. A design with one state per file and no polling would also move those.
+That was not built: it changes the order of steps, where this step changed none, and so could be checked by the existing tests alone.

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -95,21 +96,9 @@ func (grant *Grant) IsIgnored() bool { return grant.isIgnored }
 // recordSize records the size in a reply, and reports whether the kernel may store its attributes. The
 // caller holds the stripe's lock.
 func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayBeStored bool) {
-	pages.size.addReadableSize(size)
-	// A change of this mount has overtaken the reply. The kernel ignores the reply, or applies that change after it.
-	if state := &pages.size; state.ownChangeCount > grant.invalidationCount && !grant.isIgnored {
-		if size = max(size, state.ownEnd); state.announced < SizeMarker {
-			size = state.announced
-		}
-	}
-	switch {
-	case grant.isIgnored: // The kernel stores it all the same if it has just evicted the inode.
-		pages.size.lowerBound = min(pages.size.lowerBound, size)
-	case grant.isAdmitted && size < SizeMarker && (pages.userCount == 0 || pages.expiry != 0 || pages.waitingCount > 0):
-		pages.size.announceSize(size)
-	default:
-		grant.cache.recordImposedSize(file, pages, size)
-	}
+	isRevocable := grant.isAdmitted && (pages.userCount == 0 || pages.expiry != 0 || pages.waitingCount > 0)
+	reply := coherence.ReplyPrepared{Size: size, ReadAt: grant.invalidationCount, IsIgnored: grant.isIgnored, IsRevocable: isRevocable}
+	grant.cache.followReply(file, pages, pages.handleEvent(reply))
 	return !grant.isIgnored
 }
 
@@ -129,10 +118,10 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 			if use == SizeToKernel && pages.revocationCount == 1 && pages.waitingCount == 1 && pages.hasGrace() {
 				isCovered = true // The recall waits for the READ that needs this lookup.
 			}
-			needsSize := use == SizeToKernel || use == SizeFromKernel && (hasUsers && !isCovered || pages.size.mayExceed(attributes.Size))
+			needsSize := use == SizeToKernel || use == SizeFromKernel && (hasUsers && !isCovered || pages.kernel.MayExceed(attributes.Size))
 			mayIgnore = !needsSize && node.sent.hasPermissions(attributes)
-			mayLower, isContended = isCovered && pages.size.mayExceed(attributes.Size), getNow() < node.contendedUntil
-			isUncertain, mayBeRaised = pages.size.isUncertain() && pages.hasHadFills(), pages.size.misplacedAt != 0
+			mayLower, isContended = isCovered && pages.kernel.MayExceed(attributes.Size), getNow() < node.contendedUntil
+			isUncertain, mayBeRaised = pages.kernel.IsUncertain() && pages.hasHadFills(), pages.size.misplacedAt != 0
 		})
 	}
 	mayIgnore = mayIgnore || delay > 0 && cache.skipPermissions(attributes, use, requester)
@@ -162,9 +151,9 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 	if !hasUsers || isCovered {
 		// Raising could undo a truncation, whose size is no older than this request.
 		var isOvertaken bool
-		cache.raiseSize(attributes, use, func(size *sizeState) bool {
-			isOvertaken = hasUsers && use == SizeFromReply && size.mayUndoTruncation(attributes.Size, grant.invalidationCount)
-			return isOvertaken || hasUsers && use == SizeFromKernel && size.isTruncatedSince(receivedAt)
+		cache.raiseSize(attributes, use, func(kernel *coherence.File) bool {
+			isOvertaken = hasUsers && use == SizeFromReply && kernel.MayUndoTruncation(attributes.Size, grant.invalidationCount)
+			return isOvertaken || hasUsers && use == SizeFromKernel && kernel.IsTruncatedSince(coherence.Instant(receivedAt))
 		})
 		if isOvertaken {
 			return errChangeDelayed
@@ -200,7 +189,8 @@ func (grant *Grant) addSizeReader(ctx context.Context, attributes *volume.Attrib
 		return err
 	}
 	grant.cache.updateNode(attributes.ID, func(node *node) {
-		if max(node.pages.recallCount, node.pages.size.raisedAheadAt) <= grant.invalidationCount && !node.pages.watchdogSlot.IsClaimed() {
+		isOutdated := node.pages.recallCount > grant.invalidationCount || node.pages.kernel.IsRaisedAheadSince(grant.invalidationCount)
+		if !isOutdated && !node.pages.watchdogSlot.IsClaimed() {
 			node.pages.size.pendingReplyCount++
 			grant.sizeReader = &sizeReader{attributes.ID, thread}
 		}

@@ -4,6 +4,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
@@ -20,7 +21,7 @@ func checkIdleAppender(t *testing.T, userCount int) {
 		var mayHold bool
 		file.cache.updateNode(file.id, func(node *node) {
 			node.pages.userCount, node.pages.restoration.appenderCount, node.pages.restoration.isOutdated = userCount, 1, true
-			node.pages.size.announced = SizeMarker
+			node.pages.handleEvent(coherence.MarkerSet{})
 			for range recallCount {
 				mayHold = node.pages.recordAppenderRecall()
 			}

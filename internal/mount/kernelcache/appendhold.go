@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
@@ -46,7 +47,7 @@ type appendHold struct {
 
 // hasLockedRequest reports whether a call is known to have the inode's lock. It can be waiting for the mutation of a recall.
 func (pages *pageState) hasLockedRequest() bool {
-	return pages.writeCount+pages.size.truncationCount+pages.restoration.guardCount > 0 || pages.syncStartedAt != 0
+	return pages.hasLockedChange() || pages.restoration.guardCount > 0 || pages.syncStartedAt != 0
 }
 
 func (state *holdState) recordRecall() {
@@ -64,7 +65,7 @@ func (pages *pageState) admitHold() bool {
 	state.recordRecall()
 	hasRaced := state.racedAt != 0 && now < state.racedAt.addDuration(raceDuration)
 	needsSize := pages.needsRestoration() || pages.hasMarkableAppender()
-	return needsSize && !pages.hasLockedRequest() && !pages.size.isResizePending && !hasRaced && state.count <= maxHoldCount
+	return needsSize && !pages.hasLockedRequest() && pages.kernel.GetPendingResize() == 0 && !hasRaced && state.count <= maxHoldCount
 }
 
 // admitLockedHold is admitHold under a file lock. A request with GuardSize needs no hold.
@@ -152,7 +153,7 @@ func (cache *Cache) demandSize(file uint64) {
 func (cache *Cache) ServeLockRequest(file uint64) {
 	var hold *appendHold
 	cache.updateNode(file, func(node *node) {
-		node.pages.size.isResizePending = false // A hold keeps the lock from the wait that would otherwise tell.
+		node.pages.handleEvent(coherence.LockedRequestReceived{}) // A hold keeps the lock from the wait that would otherwise tell.
 		if current := node.pages.restoration.holds.current; current != nil && !current.isTaken {
 			hold, current.isTaken = current, true
 		}

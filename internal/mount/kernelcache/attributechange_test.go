@@ -3,6 +3,8 @@ package kernelcache
 import (
 	"testing"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 )
 
 func TestAttributeChangeKeepsTheKernelSize(t *testing.T) {
@@ -19,7 +21,8 @@ func TestAttributeChangeKeepsTheKernelSize(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			file := openLeasedFile(100)
 			file.cache.updateNode(file.id, func(node *node) {
-				node.pages.size.announced, node.pages.size.pendingLookupCount = test.announced, test.pendingLookupCount
+				node.pages.handleEvent(coherence.SizeImposed{Size: test.announced})
+				node.pages.size.pendingLookupCount = test.pendingLookupCount
 			})
 			if size := file.cache.keepKernelSize(file.id, new(LockedCall), resultSize); size != test.expected {
 				t.Errorf("the reply has size %d, expected %d", size, test.expected)
@@ -41,9 +44,9 @@ func TestImposedSizeIsTheMarkerIfTheKernelIsLikelyToHaveAnotherSize(t *testing.T
 	}{
 		"read-only file":    {func(*node) {}, size},
 		"file with stores":  {func(node *node) { node.pages.storerCount = 1 }, size},
-		"file with appends": {func(node *node) { node.pages.size.excessSize, node.pages.restoration.appenderCount = SizeMarker, 1 }, size},
+		"file with appends": {func(node *node) { ignoreDecrease(node); node.pages.restoration.appenderCount = 1 }, size},
 		"contended file":    {func(node *node) { node.contendedUntil = getNow().addDuration(time.Hour) }, SizeMarker},
-		"ignored decrease":  {func(node *node) { node.pages.size.excessSize = SizeMarker }, SizeMarker},
+		"ignored decrease":  {ignoreDecrease, SizeMarker},
 	} {
 		t.Run(name, func(t *testing.T) {
 			file := openLeasedFile(size)
@@ -61,7 +64,7 @@ func TestImposedSizeIsTheMarkerIfTheKernelIsLikelyToHaveAnotherSize(t *testing.T
 func TestImposedMarkerFollowsAWaitingFill(t *testing.T) {
 	file := openLeasedFile(100)
 	waiting := &fill{waitingSince: getNow(), wakeup: make(chan struct{}, 1)}
-	file.cache.updateNode(file.id, func(node *node) { node.pages.size.announced, node.pages.fills = SizeMarker, []*fill{waiting} })
+	file.cache.updateNode(file.id, func(node *node) { node.pages.handleEvent(coherence.MarkerSet{}); node.pages.fills = []*fill{waiting} })
 	file.cache.PrepareImposedSize(new(file.buildAttributes()), new(LockedCall))
 	file.cache.updateNode(file.id, func(node *node) {
 		if delay := time.Duration(node.pages.size.misplacedAt - waiting.waitingSince); delay < fillTimeout {
@@ -76,3 +79,6 @@ func (file *leasedFile) UseInode(_ uint64, _ func() bool, use func(func() (uint6
 }
 
 func (*leasedFile) RaiseSize(uint64, uint64) error { return nil }
+
+// ignoreDecrease records that the kernel may still have the marker.
+func ignoreDecrease(node *node) { node.pages.handleEvent(coherence.RaiseSent{Size: SizeMarker}) }

@@ -1,6 +1,6 @@
 // Package kernelcache keeps the kernel's caches of one FUSE mount coherent with its leases. It
 // records what the kernel may hold, chooses the timeouts of replies, and implements
-// volume.Invalidator. journal/kernel-cache.md and journal/kernel-pages.md have the measurements behind it.
+// volume.Invalidator. Package coherence has the state machine of a file's size and pages. journal/kernel-cache.md and journal/kernel-pages.md have the measurements behind it.
 //
 // Invariants, except for sealed trees, which the kernel caches without a timeout (sealed.go):
 //   - A timeout ends ReplyMargin before the lease expiry, so a paused process serves nothing stale.
@@ -19,7 +19,7 @@
 //   - If this process is paused or dies, the watchdog revokes each open file before its lease ends (watchdog.go).
 //   - The kernel's file size is raised before a GETATTR reports a larger one, unless the kernel must
 //     apply new permissions from that reply. It is exact before a short READ is answered.
-//   - Each size that a call in progress may have read from the kernel is recorded (formersize.go, readablesize.go).
+//   - Each size that a call in progress may have read from the kernel is recorded (package coherence, formersize.go).
 //   - No page is filled while a call under the inode's lock may still store a size that damages it (lockedcall.go).
 //   - No page is filled beyond a size that the receiver of another reply may still be storing (repliedsize.go).
 //   - A truncation takes effect only if no page is dirty during it (truncation.go).
@@ -30,12 +30,16 @@
 //     kernel for longer than settleDuration while the size changes (size.go, lowering.go).
 package kernelcache
 
-import "time"
+import (
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
+)
 
 const (
 	// ReplyMargin is the time allowed between computing a timeout and the kernel's processing of
 	// it: one half for writing the reply, and one half for scheduling the calling thread.
-	ReplyMargin = 250 * time.Millisecond
+	ReplyMargin = coherence.ReplyMargin
 	// UnlimitedTimeout is the timeout of what never changes.
 	UnlimitedTimeout = 100 * 365 * 24 * time.Hour
 	// maxAttributeValidity is the longest timeout of attributes, with its margin. It bounds GetChangeDelay.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
@@ -96,7 +97,7 @@ func (cache *Cache) notifyRanges(file uint64, parts []byteRange, done chan<- str
 func (cache *Cache) DropPages(file uint64) {
 	pages := cache.updatePages(file, func(node *node) {
 		if node.openCount == 0 {
-			node.pages.outdateUnsavedPages()
+			node.pages.handleEvent(coherence.BufferDoubted{})
 		}
 	})
 	if pages != nil {
@@ -108,19 +109,20 @@ func (cache *Cache) DropPages(file uint64) {
 
 // dropPages requires changeMutex.
 func (cache *Cache) dropPages(file uint64) {
-	var mustDrop, hadLastPage bool
+	var actions coherence.ActionSet
 	cache.updateNode(file, func(node *node) {
-		pages := &node.pages
-		mustDrop, hadLastPage = pages.mayExist || len(pages.fills) > 0, pages.size.hasLastPage && !pages.size.isLastPageIdle
-		if pages.mayExist, pages.size.hasLastPage = false, false; hadLastPage {
-			pages.size.droppedAt = getNow() // A write waits for this drop from now on.
-		}
+		actions = node.pages.handleEvent(coherence.DropBegun{HasReads: len(node.pages.fills) > 0})
 	})
-	if mustDrop {
-		cache.dropRange(file, wholeFile)
+	cache.executeDrop(file, wholeFile, actions)
+}
+
+// executeDrop takes the actions of the event that begins a drop.
+func (cache *Cache) executeDrop(file uint64, dropped byteRange, actions coherence.ActionSet) {
+	if actions.Has(coherence.DropPages) {
+		cache.dropRange(file, dropped)
 	}
-	if hadLastPage {
-		cache.updateNode(file, func(node *node) { node.pages.size.droppedAt = getNow() })
+	if actions.Has(coherence.ReportPaddingDrop) {
+		cache.reportEvent(file, coherence.PaddingDropped{})
 	}
 }
 
@@ -128,9 +130,7 @@ func (cache *Cache) dropOutdatedPages(attributes *volume.Attributes, pages *page
 	pages.changeMutex.Lock()
 	defer pages.changeMutex.Unlock()
 	var isOutdated bool
-	cache.updateNode(attributes.ID, func(*node) {
-		isOutdated, pages.version = pages.isOutdated(attributes), getDataVersion(attributes)
-	})
+	cache.updateNode(attributes.ID, func(*node) { isOutdated = pages.checkVersion(attributes) })
 	if isOutdated {
 		cache.dropPages(attributes.ID)
 	}

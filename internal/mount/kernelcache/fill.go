@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -90,14 +91,16 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 	var writeNumber uint64
 	cache.waitWhile(file, leaseTimeout, (*pageState).areFillsHeld)
 	if current.waitingSince != 0 {
-		cache.waitWhile(file, fillTimeout, func(pages *pageState) bool { return len(pages.preparedWrites) > 0 && !pages.size.isDraining })
+		cache.waitWhile(file, fillTimeout, func(pages *pageState) bool { return len(pages.preparedWrites) > 0 && !pages.kernel.IsDraining() })
 	}
 	invalidationCount := cache.invalidationCount.Load()
 	expiry := cache.backend.GetLeaseExpiry(file)
 	cache.updateNode(file, func(node *node) {
 		cache.adoptWatchdogMarker(file, node)
-		if isDrained = node.pages.size.isDraining && current.start >= node.pages.size.announced && node.pages.watchdogSlot.RecordPadding(current.start); isDrained {
-			node.pages.commitFill(current, node.pages.size.announced, thread)
+		announced := node.pages.kernel.GetAnnouncedSize()
+		isDrained = node.pages.kernel.IsDraining() && current.start >= announced && node.pages.watchdogSlot.RecordPadding(current.start)
+		if isDrained {
+			node.pages.commitFill(current, announced, thread)
 			return
 		}
 		isCovered = node.pages.isFinishingLookups || cache.extendCover(file, &node.pages, expiry, invalidationCount)
@@ -145,10 +148,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 		if current.isCovered = false; err != nil {
 			return
 		}
-		if !pages.mayExist && pages.writeCount == 0 {
-			pages.version = getDataVersion(&attributes)
-		}
-		pages.version.isBuffered = pages.version.isBuffered || attributes.IsBuffered
+		pages.handleEvent(coherence.ContentRead{Version: getDataVersion(&attributes), IsWriting: pages.writeCount > 0})
 		if pages.storerCount > 0 {
 			pages.origins.recordFill(filebuffer.PageOrigin{DataVersion: attributes.DataVersion, FilledAt: startedAt}, length)
 		}
@@ -162,24 +162,14 @@ func (pages *pageState) commitFill(committed *fill, fileSize uint64, thread uint
 	if pages.removeFill(committed); pages.storerCount > 0 {
 		pages.watchdogSlot.RecordStores()
 	}
-	if pages.mayExist, pages.filledAt = true, getNow(); committed.waitingSince != 0 {
-		pages.priorityUntil = max(pages.priorityUntil, pages.filledAt+min(pages.filledAt-committed.waitingSince, instant(fillTimeout)))
+	pages.handleEvent(coherence.PagesFilled{Start: committed.start, End: committed.end, FileSize: fileSize})
+	if committed.waitingSince != 0 {
+		now := getNow()
+		pages.priorityUntil = max(pages.priorityUntil, now+min(now-committed.waitingSince, instant(fillTimeout)))
 	}
-	if fileSize >= committed.end {
-		return
+	if fileSize < committed.end {
+		pages.size.addReader(thread)
 	}
-	size := &pages.size
-	size.addReadableSize(max(fileSize, committed.start)) // A short reply can lower the size.
-	if !size.hasLastPage && size.droppedAt <= size.settledAt || fileSize < size.paddedSize {
-		size.paddedSize = fileSize
-	}
-	if size.hasLastPage && committed.start > size.lastPageOffset {
-		size.unblockedAt = getNow()
-	} else {
-		size.hasLastPage, size.lastPageOffset = true, committed.start
-	}
-	size.isLastPageIdle = false
-	size.addReader(thread)
 }
 
 // wakeFills reports whether any READ begins at offset or later, and has those try again.
@@ -202,10 +192,8 @@ func (cache *Cache) drainFills(file uint64) {
 	var end uint64
 	var mustDrain bool
 	cache.updateNode(file, func(node *node) {
-		size := &node.pages.size
-		// If the kernel has ignored the latest lookup, those requests are below its size, and their zeros would be data.
-		mustDrain = size.hasLastPage && size.markedAt != 0 && !size.isMarked && (size.mismatchCount == 0 || !size.isUncertain())
-		if size.isDraining, end = mustDrain, size.announced; mustDrain {
+		mustDrain, end = node.pages.handleEvent(coherence.DrainBegun{}).Has(coherence.DrainReads), node.pages.kernel.GetAnnouncedSize()
+		if mustDrain {
 			node.pages.wakeFills(end)
 		}
 	})
@@ -218,14 +206,14 @@ func (cache *Cache) drainFills(file uint64) {
 	case <-done:
 	case <-newTimeout(ReplyMargin):
 	}
-	cache.updateNode(file, func(node *node) { node.pages.size.isDraining = false })
+	cache.reportEvent(file, coherence.DrainFinished{})
 }
 
 // waitForFills lets the READ requests that have a lease finish and be consumed, for at most fillTimeout. Otherwise
 // a file that is recalled faster than a page can be fetched would never be read.
 func (cache *Cache) waitForFills(file uint64) {
 	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
-		isBusy := getNow() < pages.filledAt.addDuration(minPageLifetime) || slices.ContainsFunc(pages.fills, func(current *fill) bool { return current.isCovered })
+		isBusy := getNow() < pages.getFillTime().addDuration(minPageLifetime) || slices.ContainsFunc(pages.fills, func(current *fill) bool { return current.isCovered })
 		return isBusy && pages.hasGrace()
 	})
 }

@@ -2,9 +2,10 @@ package kernelcache
 
 import (
 	"errors"
-	"maps"
 	"sync"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 )
 
 // A write with RWF_APPEND arrives as one at the size that the kernel had when the call took the inode's lock, and
@@ -16,35 +17,15 @@ const barrierLookupTimeout = 100 * time.Millisecond
 
 var errBacklog = errors.New("the kernel may have held back an asynchronous write during each wait for the lock of its file")
 
-type formerSizes struct {
-	// sizes has the value of count at the latest addition of each size.
-	sizes map[uint64]uint64
-	count uint64
-	// hasBarrier states that a lock barrier is in progress.
-	hasBarrier bool
-}
-
-func (pages *pageState) addFormerSize(value uint64) {
-	former := &pages.size.former
-	if value >= SizeMarker || pages.writerCount == 0 {
-		return
-	}
-	if former.sizes == nil {
-		former.sizes = map[uint64]uint64{}
-	}
-	former.count++
-	former.sizes[value] = former.count
-}
-
-// mayHaveBeen reports whether a call in progress may have read value as the kernel's size.
-func (size *sizeState) mayHaveBeen(value uint64) bool {
-	_, isFormer := size.former.sizes[value]
-	return isFormer || value == size.announced
+// MayHaveReadSize reports whether the call that holds the lock of file may have read value as the kernel's size.
+func (cache *Cache) MayHaveReadSize(file, value uint64) (isPossible bool) {
+	cache.updateNode(file, func(node *node) { isPossible = node.pages.kernel.MayHaveRead(value) })
+	return isPossible
 }
 
 // MayBeAtEnd returns what Write.MayBeAtEnd would be for a write at offset.
 func (cache *Cache) MayBeAtEnd(file, offset uint64) (isPossible bool) {
-	cache.updateNode(file, func(node *node) { isPossible = node.pages.size.mayHaveBeen(offset) })
+	cache.updateNode(file, func(node *node) { isPossible = node.pages.kernel.MayHaveBeenEnd(offset) })
 	return isPossible
 }
 
@@ -52,13 +33,13 @@ func (cache *Cache) MayBeAtEnd(file, offset uint64) (isPossible bool) {
 // this recall. The lookup discards the replies in flight, so it must not happen once another mount may change the file.
 func (cache *Cache) startLockBarrier(file uint64) {
 	var isNeeded, isLocked bool
-	var count uint64
+	var ticket coherence.LockTicket
 	cache.updateNode(file, func(node *node) {
-		former := &node.pages.size.former
-		if isNeeded = len(former.sizes) > 0 && !former.hasBarrier && !cache.isDisabled.Load(); isNeeded {
-			pages, hold := &node.pages, node.pages.restoration.holds.current
-			former.hasBarrier, count = true, former.count
-			isLocked = pages.writeCount+pages.size.truncationCount+pages.restoration.guardCount > 0 || hold != nil && hold.isTaken
+		pages, hold := &node.pages, node.pages.restoration.holds.current
+		isNeeded = pages.kernel.HasFormerSizes() && !pages.size.hasBarrier && !cache.isDisabled.Load()
+		if isNeeded {
+			pages.size.hasBarrier, ticket = true, pages.kernel.GetLockTicket()
+			isLocked = pages.hasLockedChange() || pages.restoration.guardCount > 0 || hold != nil && hold.isTaken
 			node.openCount++ // The state must outlive a concurrent close.
 		}
 	})
@@ -78,11 +59,11 @@ func (cache *Cache) startLockBarrier(file uint64) {
 		isRunning := true
 		// After a failure the sizes remain, which is safe.
 		_ = cache.backend.UseInode(file, admitReply, func(waitForLock func() (uint64, error)) {
-			isRunning = cache.runLockBarrier(file, count, waitForLock)
-			for close(passed); isRunning; isRunning = cache.runLockBarrier(file, count, waitForLock) {
+			isRunning = cache.runLockBarrier(file, ticket, waitForLock)
+			for close(passed); isRunning; isRunning = cache.runLockBarrier(file, ticket, waitForLock) {
 				// The kernel has a size until the marker that replaces it is sent.
 				cache.waitWhile(file, leaseTimeout, func(pages *pageState) bool {
-					count = pages.size.former.count
+					ticket = pages.kernel.GetLockTicket()
 					return pages.revocationCount > 0
 				})
 			}
@@ -90,7 +71,7 @@ func (cache *Cache) startLockBarrier(file uint64) {
 		lookup.Do(func() { close(ended) })
 		cache.updateNode(file, func(node *node) {
 			if node.openCount--; isRunning {
-				node.pages.size.former.hasBarrier = false
+				node.pages.size.hasBarrier = false
 			}
 		})
 	}()
@@ -116,20 +97,17 @@ func (cache *Cache) admitIgnoredLookup(file uint64) bool {
 	return true
 }
 
-// runLockBarrier forgets the first count sizes, which a marker has replaced. It reports whether there are newer ones, and otherwise ends the barrier.
-func (cache *Cache) runLockBarrier(file, count uint64, waitForLock func() (uint64, error)) (mustRepeat bool) {
+// runLockBarrier forgets the sizes before ticket, which a marker has replaced. It reports whether there are newer ones, and otherwise ends the barrier.
+func (cache *Cache) runLockBarrier(file uint64, ticket coherence.LockTicket, waitForLock func() (uint64, error)) (mustRepeat bool) {
 	kernelSize, err := cache.waitForSubmittedWrites(waitForLock)
 	var mustRevoke bool
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
-		former := &pages.size.former
 		if err == nil {
-			maps.DeleteFunc(former.sizes, func(value, addedAt uint64) bool { return addedAt <= count && value != kernelSize })
-			// A thread that held the lock has stored the size of its reply after the marker.
-			mustRevoke = kernelSize < SizeMarker && pages.size.isMarked && former.count == count
+			mustRevoke = pages.handleEvent(coherence.BarrierPassed{Ticket: ticket, KernelSize: kernelSize}).Has(coherence.RevokeFile)
 		}
-		mustRepeat = err == nil && former.count > count
-		former.hasBarrier = mustRepeat
+		mustRepeat = err == nil && pages.kernel.HasFormerSizesAfter(ticket)
+		pages.size.hasBarrier = mustRepeat
 	})
 	if mustRevoke {
 		go cache.revokeFile(file) // This thread has no descriptor of the device.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -56,11 +57,11 @@ func (grant *Grant) AddInode(directoryNodeID uint64, attributes *volume.Attribut
 		nodeID = fragment.NewID(0, 0, grant.cache.aliasCount.Add(1), true)
 	}
 	if stripe.nodes[nodeID] == nil {
-		grant.cache.insertNode(stripe, attributes.ID, nodeID, &node{pages: pageState{size: sizeState{lowerBound: attributes.Size, announced: attributes.Size}}})
+		grant.cache.insertNode(stripe, attributes.ID, nodeID, &node{pages: pageState{kernel: coherence.NewFile(attributes.Size)}})
 	}
 	grant.isInodeKnown = stripe.nodes[nodeID].lookupCount > 0
 	if known := stripe.nodes[nodeID]; known.openCount > 0 && !grant.isAdmitted { // The kernel applies the reply to a creation even after a later write.
-		known.pages.size.readable.addSizesBelow(SizeMarker)
+		known.pages.handleEvent(coherence.CreationAnswered{})
 	}
 	stripe.nodes[nodeID].lookupCount++
 	stripe.nodes[nodeID].parentNodeID = directoryNodeID

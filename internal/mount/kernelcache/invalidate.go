@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -42,7 +43,7 @@ func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
 		if fragment.IsDirectory(cache.GetFragmentID(nodeID)) {
 			cache.hasDirectoryRecall.Store(true)
 		}
-		node.pages.outdateUnsavedPages()
+		node.pages.handleEvent(coherence.BufferDoubted{})
 		node.pages.recallCount, hasUsers = cache.invalidationCount.Add(1), node.pages.userCount > 0
 		hasAppenders = node.pages.recordAppenderRecall()
 		cache.outdateSize(nodeID, &node.pages)

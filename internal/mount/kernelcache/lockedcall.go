@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 )
 
@@ -34,7 +35,7 @@ func (cache *Cache) BeginLockedCall(file uint64, thread uint32, request uint64) 
 	cache.EndLockedCalls(file, request, false)
 	cache.updateNode(file, func(node *node) {
 		node.pages.size.endMisplacedCall()
-		node.pages.size.isResizePending = false
+		node.pages.handleEvent(coherence.LockedRequestReceived{})
 	})
 	return &LockedCall{thread: procfs.Thread(thread), request: request, mayHaveBacklog: cache.backend.WatchBacklog()}
 }
@@ -64,7 +65,8 @@ func (cache *Cache) endCalls(file uint64, isEarlier func(*LockedCall) bool) {
 		size := &node.pages.size
 		if size.imposed != nil && isEarlier(size.imposed.call) {
 			size.imposed.call.hasEnded.Store(true)
-			if size.recordLateStore(); node.pages.revocationCount == 0 { // Otherwise it may just have replaced the marker.
+			node.pages.recordLateStore()
+			if node.pages.revocationCount == 0 { // Otherwise it may just have replaced the marker.
 				size.imposed = nil
 			}
 		}
@@ -130,7 +132,7 @@ func (cache *Cache) waitForStoredSize(file uint64, call *LockedCall) error {
 func (cache *Cache) revokeAfterLateMarker(file uint64, call *LockedCall) {
 	kernelSize, _ := cache.waitForEnd(file, call)
 	var isLate bool
-	if cache.updateNode(file, func(node *node) { isLate = kernelSize >= SizeMarker && node.pages.size.hasLastPage }); isLate {
+	if cache.updateNode(file, func(node *node) { isLate = kernelSize >= SizeMarker && node.pages.kernel.HasPaddedPage() }); isLate {
 		cache.revokeFile(file)
 	}
 }
@@ -156,8 +158,8 @@ type imposedSize struct {
 }
 
 // newImposedSize describes the size in the reply to call. In an extension, recent kernels zero the pages from their previous size on.
-func (size *sizeState) newImposedSize(call *LockedCall, value uint64) *imposedSize {
-	return &imposedSize{call, value, min(value, size.lowerBound), size.lowerBound >= value && !size.mayExceed(value)}
+func (pages *pageState) newImposedSize(call *LockedCall, value uint64) *imposedSize {
+	return &imposedSize{call, value, min(value, pages.kernel.GetLowerBound()), pages.kernel.HasExactSize(value)}
 }
 
 // setImposedSize requires the stripe's lock. imposed may be nil. If file has had pages, the wait for the call's end begins
@@ -169,10 +171,8 @@ func (cache *Cache) setImposedSize(file uint64, pages *pageState, imposed *impos
 }
 
 // recordLateStore records that the kernel may have stored size.imposed after any later size.
-func (size *sizeState) recordLateStore() {
-	if size.lowerBound = min(size.lowerBound, size.imposed.size); size.imposed.size > size.announced {
-		size.recordExcess(size.imposed.size, 0)
-	}
+func (pages *pageState) recordLateStore() {
+	pages.handleEvent(coherence.ImposedSizeStored{Size: pages.size.imposed.size})
 }
 
 // differsFromImposed reports whether a call may still store another size than value.
@@ -185,15 +185,15 @@ func (cache *Cache) beginSizeChange(file uint64) (finish func()) {
 	var imposed *imposedSize
 	var isUnchanged bool
 	cache.updateNode(file, func(node *node) {
-		size := &node.pages.size
-		imposed = size.imposed
-		isUnchanged = imposed != nil && imposed.isUnchanged && size.announced == imposed.size && !size.mayExceed(imposed.size)
+		kernel := &node.pages.kernel
+		imposed = node.pages.size.imposed
+		isUnchanged = imposed != nil && imposed.isUnchanged && kernel.GetAnnouncedSize() == imposed.size && !kernel.MayExceed(imposed.size)
 	})
 	// The thread's next call can have the lock and wait for a READ, so that nothing else would prove the end of this one.
 	if imposed != nil && (imposed.call.checkEnd() || isUnchanged && imposed.call.hasStoredSize()) {
 		cache.updateNode(file, func(node *node) {
 			if size := &node.pages.size; size.imposed == imposed {
-				size.recordLateStore()
+				node.pages.recordLateStore()
 				size.imposed = nil
 			}
 		})
@@ -205,7 +205,7 @@ func (cache *Cache) beginSizeChange(file uint64) (finish func()) {
 func (cache *Cache) outdateImposedSize(file uint64, node *node) {
 	size := &node.pages.size
 	if imposed := size.imposed; imposed != nil && node.pages.userCount > 0 {
-		size.recordLateStore()
+		node.pages.recordLateStore()
 		size.imposed, size.outdated = nil, append(size.outdated, imposed)
 		node.openCount++ // The state must outlive a concurrent close.
 		go cache.replaceOutdatedSize(file, imposed)
@@ -231,7 +231,8 @@ func (cache *Cache) replaceOutdatedSize(file uint64, imposed *imposedSize) {
 	// The revocation can wait for a lookup, and that for a READ. So it takes over the exclusion of the READ requests.
 	cache.updateNode(file, func(node *node) {
 		size := &node.pages.size
-		size.outdated, size.lowerBound = slices.DeleteFunc(size.outdated, func(other *imposedSize) bool { return other == imposed }), min(size.lowerBound, imposed.size)
+		size.outdated = slices.DeleteFunc(size.outdated, func(other *imposedSize) bool { return other == imposed })
+		node.pages.handleEvent(coherence.ImposedSizeStored{Size: imposed.size})
 		if !isReplaced {
 			node.pages.revocationCount++
 			for _, current := range node.pages.fills {

@@ -91,7 +91,7 @@ func TestLateMarkerOfAnUnknownThreadDropsThePaddedPage(t *testing.T) {
 	close(file.unlocked)
 	var hasLastPage bool
 	file.cache.waitWhile(file.id, time.Minute, func(pages *pageState) bool {
-		hasLastPage = pages.size.hasLastPage
+		hasLastPage = pages.kernel.HasPaddedPage()
 		return hasLastPage
 	})
 	if hasLastPage {
@@ -110,7 +110,7 @@ func TestFailedLookupLetsNoReplyLowerTheSizeOfAFileWithStores(t *testing.T) {
 	for storerCount, expected := range []error{nil, syscall.EIO} {
 		file := unmountedFile{openLeasedFile(100)}
 		file.cache.SetBackend(file)
-		file.cache.updateNode(file.id, func(node *node) { node.pages.storerCount, node.pages.size.excessSize = storerCount, SizeMarker })
+		file.cache.updateNode(file.id, func(node *node) { node.pages.storerCount = storerCount; ignoreDecrease(node) })
 		grant := file.cache.BeginGrant()
 		err := grant.admitAttributes(t.Context(), new(file.buildAttributes()), SizeFromKernel, Requester{}, getNow().addDuration(2*ReplyMargin))
 		if !errors.Is(err, expected) {

@@ -2,8 +2,8 @@ package kernelcache
 
 import (
 	"context"
-	"math"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
@@ -32,7 +32,7 @@ func (pages *pageState) hasMarkableAppender() bool {
 
 // mayHaveMarker includes a marker that is about to be set, and one whose replacement the kernel has not been seen to store.
 func (pages *pageState) mayHaveMarker() bool {
-	return pages.recallingCount+pages.revocationCount > 0 || pages.size.mayExceed(SizeMarker-1)
+	return pages.recallingCount+pages.revocationCount > 0 || pages.kernel.MayExceed(SizeMarker-1)
 }
 
 // GuardSize precedes a synchronous WRITE, an FSYNC, a LINK or a SETATTR without a size of file. finish must precede the reply, and the
@@ -65,12 +65,12 @@ func (cache *Cache) GuardSize(ctx context.Context, file uint64) (finish func(may
 	}
 }
 
-// PrepareChange precedes the change of attributes for a SETATTR of file that has size, which is math.MaxUint64 if it has none.
+// PrepareChange precedes the change of attributes for a SETATTR of file that has size, which is coherence.NoSize if it has none.
 // isResize is false if the file keeps its size all the same. finish must follow the change, with its error.
 func (cache *Cache) PrepareChange(ctx context.Context, file, size uint64, isResize bool) (finish func(error)) {
 	if isResize {
 		return cache.PrepareResize(file, size)
-	} else if size != math.MaxUint64 { // The kernel ignores each lookup until the reply.
+	} else if size != coherence.NoSize { // The kernel ignores each lookup until the reply.
 		return func(error) {}
 	}
 	finishGuard := cache.GuardSize(ctx, file)

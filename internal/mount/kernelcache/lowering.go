@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"slices"
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -19,9 +19,6 @@ import (
 // by the mount's own lookups, whose end it knows, and a recall lets those finish with the old version.
 
 const (
-	// lowerSize fails after minMismatchCount ignored lookups in a row that span mismatchTimeout.
-	minMismatchCount = 20
-	mismatchTimeout  = 2 * time.Second
 	// resizeTimeout is how long after a truncation a recall waits for the kernel to finish it, if no READ is waiting.
 	resizeTimeout = time.Second
 	// truncatingLookupTimeout is how long a READ waits for a lookup before it fails.
@@ -36,9 +33,10 @@ type sizeLookup struct{ size uint64 }
 func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes, receivedAt instant, beforeWait func()) error {
 	file, invalidationCount := attributes.ID, cache.invalidationCount.Load()
 	var mayExceed bool
-	var markedAt instant
+	var markedAt coherence.Instant
 	cache.updateNode(file, func(node *node) {
-		mayExceed, markedAt = node.pages.size.mayExceed(attributes.Size), node.pages.size.markedAt
+		mayExceed = node.pages.kernel.MayExceed(attributes.Size)
+		_, markedAt = node.pages.kernel.GetMarker()
 	})
 	if !mayExceed {
 		return nil
@@ -56,7 +54,7 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 	switch {
 	case errors.Is(err, errNotCovered):
 		return err
-	case err != nil && receivedAt > markedAt.addDuration(ReplyMargin):
+	case err != nil && receivedAt > instant(markedAt).addDuration(ReplyMargin):
 		return nil // No notification has raced with the request, so the kernel applies the size of its reply.
 	case errors.Is(err, syscall.EHOSTUNREACH):
 		return fmt.Errorf("set the kernel's size of file %s: %w", fragment.Format(file), err)
@@ -65,31 +63,21 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 	case err != nil:
 		return fmt.Errorf("%w: set the kernel's size of file %s: %w", syscall.EIO, fragment.Format(file), err)
 	}
+	var actions coherence.ActionSet
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
-		if kernelSize > attributes.Size {
-			err = pages.size.recordMismatch(file, pages.writeCount > 0)
-			return
-		}
-		isUnchanged := pages.revocationCount == 0 && pages.recallCount <= invalidationCount && !pages.size.isTruncatedSince(start)
-		if pages.size.mismatchCount, pages.size.loweredAt = 0, start; isUnchanged && pages.size.uncertainUntil < getNow() {
-			pages.size.excessSize = 0
-		}
+		actions = pages.handleEvent(coherence.LookupFinished{
+			ExpectedSize: attributes.Size, KernelSize: kernelSize, StartedAt: coherence.Instant(start),
+			IsRecalled: pages.revocationCount > 0 || pages.recallCount > invalidationCount, IsWriting: pages.writeCount > 0,
+		})
 	})
-	return err
-}
-
-// recordMismatch returns the error of a lookup that the kernel has ignored. It ignores all of them
-// until a truncation has dropped its pages, which waits for the READ. Only a failure of that ends the wait.
-// A write has the inode's lock, so with isWriting no truncation is in progress.
-func (size *sizeState) recordMismatch(file uint64, isWriting bool) error {
-	if size.mismatchCount == 0 || size.truncatedAt <= size.loweredAt || isWriting || size.isTruncatedSince(size.mismatchedAt) {
-		size.mismatchCount, size.mismatchedAt = 0, getNow()
-	}
-	if size.mismatchCount++; size.mismatchCount < minMismatchCount || getNow() < size.mismatchedAt.addDuration(mismatchTimeout) {
+	switch {
+	case actions.Has(coherence.RepeatLookup):
 		return errNotCovered
+	case actions.Has(coherence.FailRequest):
+		return fmt.Errorf("the kernel has ignored the size of file %s for %v: %w", fragment.Format(file), coherence.MismatchTimeout, syscall.EIO)
 	}
-	return fmt.Errorf("the kernel has ignored the size of file %s for %v: %w", fragment.Format(file), mismatchTimeout, syscall.EIO)
+	return nil
 }
 
 // refreshKernelSize has the kernel fetch the attributes of file, and returns its size afterwards.
@@ -108,8 +96,7 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 		areFillsDelayed := node.pages.areFillsHeld() || node.pages.lacksWriteLease() && node.pages.wakeFills(0) ||
 			!isLeased && !node.pages.isFinishingLookups && slices.ContainsFunc(node.pages.fills, func(current *fill) bool { return !current.isWriteLeaseDenied })
 		// The kernel ignores each lookup during a truncation, although the mount would record its size.
-		isTruncating := node.pages.size.truncationCount > 0 && node.pages.size.truncatedSize != math.MaxUint64
-		isWriting = len(node.pages.preparedWrites) > 0 || node.pages.size.misplacedAt != 0 || areFillsDelayed || isTruncating
+		isWriting = len(node.pages.preparedWrites) > 0 || node.pages.size.misplacedAt != 0 || areFillsDelayed || node.pages.kernel.IsTruncating()
 		if !isWriting {
 			node.pages.size.pendingLookupCount += lookupCount
 			node.pages.size.areLookupsLeased = isLeased
@@ -151,15 +138,16 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 // answered, waits for one. It requires changeMutex.
 func (cache *Cache) finishLookups(file uint64) {
 	cache.checkNotification(cache.kernel.InvalidateAttributes(file)) // Later replies are ignored.
-	var awaitedCount uint64
+	var awaitedResize uint64
 	start := getNow()
 	cache.waitWhile(file, lookupTimeout, func(pages *pageState) bool {
 		size := &pages.size
 		// The next holder of the lock can be waiting for this recall, with a request that is not recorded.
-		isRecent := size.truncationCount > 0 || pages.filledAt != 0 && getNow() < size.truncatedAt.addDuration(resizeTimeout)
-		isResizing := size.isResizePending && (isRecent || len(pages.fills) > 0)
-		if isResizing && awaitedCount != size.resizeCount {
-			awaitedCount = size.resizeCount
+		isRecent := pages.kernel.HasAttributeChange() || pages.getFillTime() != 0 && pages.isTruncatedWithin(resizeTimeout)
+		pendingResize := pages.kernel.GetPendingResize()
+		isResizing := pendingResize != 0 && (isRecent || len(pages.fills) > 0)
+		if isResizing && awaitedResize != pendingResize {
+			awaitedResize = pendingResize
 			go cache.startLockWait(file)
 		}
 		pages.isResizeBlocked = isResizing && getNow() > start.addDuration(ReplyMargin)

@@ -32,7 +32,7 @@ func TestOlderAttributesDoNotUndoAnExtension(t *testing.T) {
 	file.cache.BeginExtension(file.id, new(LockedCall)).FinishExtension(200)
 	grant.AddAttributes(file.id, &attributes)
 	file.cache.updateNode(file.id, func(node *node) {
-		if announced := node.pages.size.announced; announced != 200 {
+		if announced := node.pages.kernel.GetAnnouncedSize(); announced != 200 {
 			t.Errorf("the recorded size is %d, expected the kernel's 200", announced)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 )
 
@@ -48,7 +49,8 @@ func TestLargeMappingIsWrittenBackInBatchesAndEarly(t *testing.T) {
 	file.cache.kernel = file
 	file.cache.updateNode(file.id, func(node *node) {
 		pages := &node.pages
-		pages.storerCount, pages.mayExist, pages.expiry = 1, true, 0
+		pages.storerCount, pages.expiry = 1, 0
+		pages.handleEvent(coherence.PagesFilled{})
 		pages.origins.recordFill(filebuffer.PageOrigin{DataVersion: 1}, largeMappingLength+1)
 		file.cache.extendCover(file.id, pages, file.expiry, file.cache.invalidationCount.Load())
 	})

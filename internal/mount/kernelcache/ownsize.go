@@ -1,8 +1,7 @@
 package kernelcache
 
 import (
-	"slices"
-
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -17,14 +16,6 @@ import (
 //
 // Neither waits for the inode's lock, whose next holder can be waiting for the same reply (journal/own-size-changes.md).
 
-// ownExtension is the latest extension of a file by a write of this mount. The zero value states that the kernel has applied it.
-type ownExtension struct {
-	end    uint64
-	thread uint32
-	// appliedAt is the Cache.invalidationCount of its effect.
-	appliedAt uint64
-}
-
 // hasReaders reports whether a handle can read through the page cache, or asynchronously.
 func (pages *pageState) hasReaders() bool {
 	return pages.userCount > pages.writerCount-pages.storerCount
@@ -32,73 +23,52 @@ func (pages *pageState) hasReaders() bool {
 
 // ObserveSize implements volume.WriteHook.
 func (write *Write) ObserveSize(size uint64) {
-	write.cache.updateNode(write.file, func(node *node) {
-		if state := &node.pages.size; !state.isMarked && size > state.lowerBound {
-			state.extension = ownExtension{size, write.thread, write.cache.invalidationCount.Add(1)}
-		}
-	})
+	extension := coherence.Extension{End: size, Thread: write.thread, AppliedAt: write.cache.invalidationCount.Add(1)}
+	write.cache.reportEvent(write.file, coherence.FileExtended{Extension: extension})
+}
+
+// settleExtension records that the kernel needs no notification of the latest extension.
+func (pages *pageState) settleExtension() {
+	pages.handleEvent(coherence.ExtensionSettled{Extension: pages.kernel.GetExtension()})
 }
 
 // PublishSize precedes a reply that may show the content or the size of file. thread is 0 unless it waits for that reply, which
 // proves that its own earlier calls have returned.
 func (cache *Cache) PublishSize(file uint64, thread uint32) {
-	var extension ownExtension
+	var extension coherence.Extension
 	cache.updateNode(file, func(node *node) {
-		size := &node.pages.size
-		if thread != 0 && size.extension.thread == thread {
-			size.extension = ownExtension{}
-		}
-		if size.extension.end != 0 && node.pages.hasReaders() {
-			extension = size.extension
-			size.beginRaise(extension.end)
+		switch pages, latest := &node.pages, node.pages.kernel.GetExtension(); {
+		case latest.End == 0:
+		case thread != 0 && latest.Thread == thread:
+			pages.settleExtension()
+		case pages.hasReaders():
+			extension = latest
+			pages.handleEvent(coherence.RaiseBegun{Size: extension.End})
 		}
 	})
-	if extension.end == 0 {
-		return
+	if extension.End != 0 {
+		cache.raiseAroundReads(file, extension.End)
+		cache.reportEvent(file, coherence.ExtensionSettled{Extension: extension})
 	}
-	cache.raiseAroundReads(file, extension.end)
-	cache.updateNode(file, func(node *node) {
-		if size := &node.pages.size; size.extension == extension {
-			size.extension = ownExtension{}
-		}
-	})
 }
 
 // publishSizeAtOpen follows Open of a file that has size. Without users, its lease can have ended unnoticed, and
 // another mount can have truncated it since the extension.
 func (grant *Grant) publishSizeAtOpen(file, size uint64, opener procfs.Thread) {
 	grant.cache.updateNode(file, func(node *node) {
-		if state := &node.pages.size; state.extension.end > size && state.extension.appliedAt <= grant.invalidationCount {
-			state.extension = ownExtension{}
+		if extension := node.pages.kernel.GetExtension(); extension.End > size && extension.AppliedAt <= grant.invalidationCount {
+			node.pages.settleExtension()
 		}
 	})
 	grant.cache.PublishSize(file, uint32(opener))
 }
 
-// beginRaise records a notification of value that is about to be sent. finishRaise must follow.
-func (size *sizeState) beginRaise(value uint64) {
-	size.setAnnounced(max(size.announced, value))
-	size.addReadableSize(value)
-	size.pendingRaises = append(size.pendingRaises, value)
-}
-
-func (size *sizeState) finishRaise(value uint64) {
-	if index := slices.Index(size.pendingRaises, value); index >= 0 { // A FORGET may have replaced the node.
-		size.pendingRaises = slices.Delete(size.pendingRaises, index, index+1)
-	}
-}
-
-// raiseAroundReads follows beginRaise, and returns once the kernel's size of file is at least value. The notification stores the size
+// raiseAroundReads follows coherence.RaiseBegun, and returns once the kernel's size of file is at least value. The notification stores the size
 // and then waits for a READ of the last page, which can be waiting for the caller. So it has its own thread, and is left behind if that sleeps.
 func (cache *Cache) raiseAroundReads(file, value uint64) {
 	system.RaiseSizeUntilBlocked(cache.kernel, file, value, func(err error) {
 		cache.checkNotification(err)
-		cache.updateNode(file, func(node *node) {
-			size := &node.pages.size
-			if size.finishRaise(value); size.announced < value {
-				size.recordExcess(value, 0)
-			}
-		})
+		cache.reportEvent(file, coherence.RaiseFinished{Size: value})
 	})
 }
 
@@ -112,11 +82,12 @@ func (cache *Cache) PrepareResize(file, newSize uint64) (finish func(err error))
 	dropped := byteRange{newSize, wholeFile.end}
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
-		pages.size.isResizeSent, mustDrop = true, pages.mayExist || len(pages.fills) > 0
-		if pages.size.hasLastPage { // A larger size would turn its padding into data before the truncation does.
-			dropped.start = min(newSize, pages.size.paddedSize)
+		pages.handleEvent(coherence.TruncationSent{})
+		mustDrop = pages.kernel.MayHavePages() || len(pages.fills) > 0
+		if pages.kernel.HasPaddedPage() { // A larger size would turn its padding into data before the truncation does.
+			dropped.start = min(newSize, pages.kernel.GetPaddedSize())
 		}
-		mustRaise = newSize > pages.size.lowerBound && !pages.size.isMarked
+		mustRaise = newSize > pages.kernel.GetLowerBound() && !pages.kernel.IsMarked()
 	})
 	if mustDrop {
 		cache.dropRange(file, dropped)
@@ -128,7 +99,7 @@ func (cache *Cache) PrepareResize(file, newSize uint64) (finish func(err error))
 		if err != nil && mustRaise {
 			cache.InvalidateFragments([]uint64{file})
 		}
-		cache.updateNode(file, func(node *node) { node.pages.size.isResizeSent = false })
+		cache.reportEvent(file, coherence.TruncationAnswered{})
 	}
 }
 
@@ -137,8 +108,7 @@ func (cache *Cache) PrepareResize(file, newSize uint64) (finish func(err error))
 func (cache *Cache) raiseBeforeResize(file, newSize uint64) {
 	cache.invalidateAttributes(file)
 	cache.updateNode(file, func(node *node) {
-		node.pages.size.beginRaise(newSize)
-		node.pages.size.raisedAheadAt = cache.invalidationCount.Add(1)
+		node.pages.handleEvent(coherence.RaiseBegun{Size: newSize, AheadAt: cache.invalidationCount.Add(1)})
 	})
 	cache.waitWhile(file, ReplyMargin, func(pages *pageState) bool { return pages.size.pendingReplyCount > 0 })
 	var readers []procfs.Thread

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/mount/watchdog"
@@ -14,10 +15,8 @@ type pageState struct {
 	// changeMutex is held while all pages are dropped, and until the size that follows is raised to the marker.
 	// Its holder waits for a lease only in a write-back, and only until IsDropUrgent.
 	changeMutex sleepingMutex
-	// mayExist is set before each reply that fills pages, and cleared before the pages are dropped.
-	mayExist bool
-	// version is not newer than any page.
-	version dataVersion
+	// kernel is what the kernel may have. Only handleEvent changes it.
+	kernel coherence.File
 	// origins describes the pages that were filled since storerCount was last 0. mmap(2) drops the others before they can receive stores.
 	origins originList
 	// userCount counts the open handles through which the kernel may use the pages or its file size.
@@ -30,10 +29,9 @@ type pageState struct {
 	// preparedWrites are those that may have changed the file. writeNumber increases at each change of that list.
 	preparedWrites []*Write
 	writeNumber    uint64
-	// fills are the READ requests that have locked pages and no result yet. The latest got one at filledAt.
-	fills    []*fill
-	filledAt instant
-	refused  *refusedFill
+	// fills are the READ requests that have locked pages and no result yet.
+	fills   []*fill
+	refused *refusedFill
 	// sizeRequests are those that have asked for the write lease to lower the size, and are not answered yet.
 	sizeRequests []*sizeRequest
 	// fillsHeldUntil ends the wait of READ requests for a truncation (truncation.go).
@@ -71,18 +69,34 @@ type pageState struct {
 	restoration restorationState
 }
 
-type dataVersion struct {
-	committed uint64
-	// isBuffered states that this mount's writes are applied on top.
-	isBuffered bool
+func (pages *pageState) handleEvent(event coherence.Event) coherence.ActionSet {
+	return pages.kernel.HandleEvent(coherence.Instant(getNow()), event)
 }
 
-func getDataVersion(attributes *volume.Attributes) dataVersion {
-	return dataVersion{attributes.DataVersion, attributes.IsBuffered}
+// reportEvent is handleEvent under the stripe's lock. It returns no action if the kernel has forgotten file.
+func (cache *Cache) reportEvent(file uint64, event coherence.Event) (actions coherence.ActionSet) {
+	cache.updateNode(file, func(node *node) { actions = node.pages.handleEvent(event) })
+	return actions
+}
+
+func (pages *pageState) getFillTime() instant { return instant(pages.kernel.GetFillTime()) }
+
+// hasLockedChange reports whether a write or a SETATTR is in progress.
+func (pages *pageState) hasLockedChange() bool {
+	return pages.writeCount > 0 || pages.kernel.HasAttributeChange()
+}
+
+func getDataVersion(attributes *volume.Attributes) coherence.DataVersion {
+	return coherence.DataVersion{Committed: attributes.DataVersion, IsBuffered: attributes.IsBuffered}
 }
 
 func (pages *pageState) isOutdated(attributes *volume.Attributes) bool {
-	return pages.mayExist && (pages.version != getDataVersion(attributes) || pages.writeCount > 0)
+	return pages.kernel.HasOutdatedPages(getDataVersion(attributes), pages.writeCount > 0)
+}
+
+// checkVersion reports whether the pages must be dropped before they count as those of attributes.
+func (pages *pageState) checkVersion(attributes *volume.Attributes) (mustDrop bool) {
+	return pages.handleEvent(coherence.VersionChecked{Version: getDataVersion(attributes), IsWriting: pages.writeCount > 0}).Has(coherence.DropPages)
 }
 
 // HandleKind describes a new handle.
@@ -126,18 +140,22 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 		}
 		isCovered = cache.extendCover(file, pages, getLeaseExpiry(attributes), grant.invalidationCount)
 		if differsFromImposed = pages.size.differsFromImposed(attributes.Size); differsFromImposed {
-			pages.size.recordLateStore()
+			pages.recordLateStore()
 		}
-		mustRevoke = pages.expiry == 0 || pages.userCount == 1 && pages.size.announced > attributes.Size
-		mustLower = pages.userCount == 1 && pages.size.mayExceed(attributes.Size) // The kernel may have ignored a decrease.
+		mustRevoke = pages.expiry == 0 || pages.userCount == 1 && pages.kernel.GetAnnouncedSize() > attributes.Size
+		mustLower = pages.userCount == 1 && pages.kernel.MayExceed(attributes.Size) // The kernel may have ignored a decrease.
 		// Nearly every open finds the pages and the size current and unchanging, and needs only this step.
-		if !mustRevoke && !mustLower && pages.size.lowerBound >= attributes.Size && !pages.isOutdated(attributes) && pages.changeMutex.TryLock() {
+		if !mustRevoke && !mustLower && pages.kernel.GetLowerBound() >= attributes.Size && !pages.isOutdated(attributes) && pages.changeMutex.TryLock() {
 			defer pages.changeMutex.Unlock()
 			if isFinished = !kind.IsCreated; isCovered {
-				pages.version = getDataVersion(attributes)
+				pages.checkVersion(attributes)
 			}
 		}
-		pages.size.isLastPageIdle = pages.userCount == 1 && !isFinished
+		if pages.userCount == 1 && !isFinished {
+			pages.handleEvent(coherence.OpenBegun{})
+		} else {
+			pages.handleEvent(coherence.OpenFinished{})
+		}
 	})
 	if differsFromImposed {
 		defer cache.beginSizeChange(file)()
@@ -145,16 +163,18 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 	if pages == nil || isFinished {
 		return isContended
 	}
-	defer cache.updateNode(file, func(*node) { pages.size.isLastPageIdle = false })
+	defer cache.reportEvent(file, coherence.OpenFinished{})
 	switch {
 	case kind.IsCreated:
 		cache.dropOutdatedPages(attributes, pages)
-		cache.updateNode(file, func(*node) { cache.recordImposedSize(file, pages, attributes.Size) })
+		cache.updateNode(file, func(*node) {
+			cache.followReply(file, pages, pages.handleEvent(coherence.SizeImposed{Size: attributes.Size}))
+		})
 	case mustRevoke, mustLower && (!isCovered || cache.GetChangeDelay(attributes) > 0 || cache.lowerSize(context.Background(), attributes, 0, func() {}) != nil):
 		cache.revokeFile(file)
 	case isCovered:
 		cache.prepareGrowth(attributes, pages)
-		cache.raiseSize(attributes, SizeFromKernel, func(*sizeState) bool { return false })
+		cache.raiseSize(attributes, SizeFromKernel, func(*coherence.File) bool { return false })
 	}
 	return isContended
 }
@@ -169,8 +189,8 @@ func (pages *pageState) countUser(kind HandleKind, delta int) {
 	if kind.IsWritable {
 		pages.writerCount += delta
 	}
-	if pages.writerCount == 0 {
-		clear(pages.size.former.sizes)
+	if kind.IsWritable && pages.writerCount == 0 {
+		pages.handleEvent(coherence.WritersClosed{})
 	}
 }
 

@@ -41,7 +41,7 @@ func (openers *openerList) listThreads() (threads []procfs.Thread) {
 // getPreemptionTimeout returns 0 if no thread can hold a padded page.
 func (pages *pageState) getPreemptionTimeout() time.Duration {
 	switch {
-	case pages.size.droppedAt <= pages.size.settledAt:
+	case !pages.kernel.MayHoldDroppedPadding():
 		return 0
 	case max(pages.expiry, pages.recalledExpiry).Sub(getLeaseTime()) > preemptionTimeout+expiryMargin:
 		return preemptionTimeout

@@ -34,8 +34,7 @@ func (grant *Grant) SetReceiver(thread uint32) { grant.receiver = procfs.Thread(
 // recordRepliedSize precedes recordSize. The caller holds the stripe's lock.
 func (grant *Grant) recordRepliedSize(file uint64, pages *pageState, attributes *volume.Attributes) {
 	size, value := &pages.size, attributes.Size
-	isUnchanged := size.lowerBound >= value && !size.mayExceed(value)
-	if isUnchanged || grant.receiver == 0 || grant.isIgnored || value >= SizeMarker || attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
+	if pages.kernel.HasExactSize(value) || grant.receiver == 0 || grant.isIgnored || value >= SizeMarker || attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return
 	}
 	if grant.sizeStore == nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
@@ -42,7 +43,7 @@ type restorationState struct {
 }
 
 func (pages *pageState) needsRestoration() bool {
-	return pages.restoration.appenderCount > 0 && (pages.size.announced >= SizeMarker || pages.userCount == 0 && pages.restoration.isOutdated)
+	return pages.restoration.appenderCount > 0 && (pages.kernel.GetAnnouncedSize() >= SizeMarker || pages.userCount == 0 && pages.restoration.isOutdated)
 }
 
 // mayNeedExactSize reports whether the next marker is likely to be replaced at once. A timeout of the attributes would delay that (GetChangeDelay).
@@ -87,7 +88,7 @@ func (cache *Cache) restoreSize(file uint64) {
 		var urgency volume.LeaseUrgency
 		cache.waitWhile(file, leaseTimeout, func(pages *pageState) bool {
 			// The lookup of a concurrent call can have announced a size that the kernel has not stored yet.
-			isNeeded = pages.needsRestoration() || pages.hasMarkableAppender() && pages.size.mayExceed(SizeMarker-1)
+			isNeeded = pages.needsRestoration() || pages.hasMarkableAppender() && pages.kernel.MayExceed(SizeMarker-1)
 			hasUsers, urgency = pages.userCount > 0, pages.getRestorationUrgency()
 			return isNeeded && pages.revocationCount > 0
 		})
@@ -118,7 +119,7 @@ func (write *Write) RestoreSize(ctx context.Context) {
 		var isNeeded bool
 		cache.updateNode(file, func(node *node) {
 			pages := &node.pages
-			isNeeded = pages.mayNeedExactSize() && pages.size.isMarked && pages.size.misplacedAt == 0 && pages.revocationCount == 0
+			isNeeded = pages.mayNeedExactSize() && pages.kernel.IsMarked() && pages.size.misplacedAt == 0 && pages.revocationCount == 0
 		})
 		if !isNeeded || cache.backend.GetLeaseExpiry(file) == 0 || !errors.Is(cache.replaceMarker(ctx, file), errNotCovered) {
 			return
@@ -150,8 +151,8 @@ func (cache *Cache) refreshUnleasedSize(ctx context.Context, file uint64) {
 			return
 		}
 		var isOvertaken bool
-		cache.raiseSize(&attributes, SizeFromKernel, func(size *sizeState) bool {
-			isOvertaken = size.ownChangeCount > invalidationCount || size.truncationCount > 0
+		cache.raiseSize(&attributes, SizeFromKernel, func(kernel *coherence.File) bool {
+			isOvertaken = kernel.IsChangedSince(invalidationCount) || kernel.HasAttributeChange()
 			return isOvertaken
 		})
 		if err = cache.lowerSize(ctx, &attributes, 0, func() {}); isOvertaken || errors.Is(err, errNotCovered) {
@@ -172,10 +173,10 @@ func (grant *Grant) addAppender(attributes *volume.Attributes, isCreated bool) {
 	cache, file, hasLease := grant.cache, attributes.ID, getLeaseExpiry(attributes) != 0
 	var isExact bool
 	cache.updateNode(file, func(node *node) {
-		state, size := &node.pages.restoration, &node.pages.size
+		state, kernel := &node.pages.restoration, &node.pages.kernel
 		state.appenderCount++
 		state.idleRecallCount = 0
-		isExact = isCreated || size.lowerBound >= attributes.Size && size.announced <= attributes.Size
+		isExact = isCreated || kernel.GetLowerBound() >= attributes.Size && kernel.GetAnnouncedSize() <= attributes.Size
 		state.isOutdated = !isExact || !hasLease || node.pages.recallCount > grant.invalidationCount
 		if !state.hasLeaseCheck {
 			state.hasLeaseCheck = true
@@ -214,7 +215,7 @@ func (cache *Cache) RefreshSizeForLock(ctx context.Context, file uint64) {
 		pages := &node.pages
 		hasUsers, pages.restoration.hasHadLock = pages.userCount > 0, true
 		pages.restoration.holds.count = 0
-		isExact = pages.expiry != 0 && pages.size.announced < SizeMarker && !pages.size.isUncertain()
+		isExact = pages.expiry != 0 && pages.kernel.GetAnnouncedSize() < SizeMarker && !pages.kernel.IsUncertain()
 	})
 	if !hasUsers {
 		cache.refreshUnleasedSize(ctx, file)

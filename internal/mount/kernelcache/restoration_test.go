@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
@@ -33,7 +34,10 @@ func TestRestorationSendsNoReadThatCanFenceAWriter(t *testing.T) {
 	for _, prefetchErr := range []error{syscall.EBUSY, nil} {
 		file := &foreignWriterFile{leasedFile: openLeasedFile(100), prefetchErr: prefetchErr}
 		file.cache.SetBackend(file)
-		file.cache.updateNode(file.id, func(node *node) { node.pages.size.announced, node.pages.restoration.appenderCount = SizeMarker, 1 })
+		file.cache.updateNode(file.id, func(node *node) {
+			node.pages.handleEvent(coherence.MarkerSet{})
+			node.pages.restoration.appenderCount = 1
+		})
 		if file.cache.restoreSize(file.id); file.readCount != 0 {
 			t.Errorf("GetAttributes was called %d times after the result %v, expected 0", file.readCount, prefetchErr)
 		}

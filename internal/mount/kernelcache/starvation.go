@@ -15,13 +15,13 @@ import (
 const maxFillGap = 10 * time.Millisecond
 
 func (pages *pageState) hasWaitingReaders() bool {
-	if pages.lacksWriteLease() || pages.size.isResizeSent { // They are queued behind the writer that would wait for them.
+	if pages.lacksWriteLease() || pages.kernel.IsTruncationSent() { // They are queued behind the writer that would wait for them.
 		return false
 	}
 	if pages.hasWaitingFills() || slices.ContainsFunc(pages.sizeRequests, func(request *sizeRequest) bool { return request.hasWriteLease }) {
 		return true
 	}
-	return pages.priorityUntil != 0 && getNow() < pages.priorityUntil && (len(pages.fills) > 0 || getNow() < pages.filledAt.addDuration(maxFillGap))
+	return pages.priorityUntil != 0 && getNow() < pages.priorityUntil && (len(pages.fills) > 0 || getNow() < pages.getFillTime().addDuration(maxFillGap))
 }
 
 func (cache *Cache) hasWaitingReaders(file uint64) (isFound bool) {

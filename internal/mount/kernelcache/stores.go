@@ -3,12 +3,12 @@ package kernelcache
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 )
 
@@ -20,7 +20,9 @@ func (cache *Cache) MayHaveStores(file uint64) (isPossible bool) {
 	return isPossible
 }
 
-func (pages *pageState) mayHaveStores() bool { return pages.storerCount > 0 && pages.filledAt != 0 }
+func (pages *pageState) mayHaveStores() bool {
+	return pages.storerCount > 0 && pages.getFillTime() != 0
+}
 
 // A notification writes back one page per request, and the pages that it has not reached yet stay in use. It must end before the lease
 // does. Above largeMappingLength filled bytes, a drop therefore also has the kernel write back in batches, and a lease that is
@@ -64,10 +66,10 @@ func (cache *Cache) postponeWatchdog(file uint64, finished <-chan struct{}) {
 	}
 }
 
-// mayHaveOldPages is mayExist, except that pages which can be dirty count until their drop has ended. A write must not return
+// mayHaveOldPages is MayHavePages, except that pages which can be dirty count until their drop has ended. A write must not return
 // before that, or their write-back would revert it.
 func (pages *pageState) mayHaveOldPages() bool {
-	return pages.mayExist || len(pages.origins.generations) > 0
+	return pages.kernel.MayHavePages() || len(pages.origins.generations) > 0
 }
 
 // lacksLeaseForStores reports whether file has had a READ that needs the write lease, and the next one would wait for that lease.
@@ -83,17 +85,11 @@ func (cache *Cache) lacksLeaseForStores(file uint64) bool {
 // RecordWriteBack records that pages of file have bytes that are not saved, and returns their origin. It precedes the reply to their write-back.
 func (cache *Cache) RecordWriteBack(file uint64) (origin filebuffer.PageOrigin) {
 	cache.updateNode(file, func(node *node) {
-		node.pages.version.isBuffered, node.pages.restoration.holds.count = true, 0
+		node.pages.handleEvent(coherence.PagesWrittenBack{})
+		node.pages.restoration.holds.count = 0
 		origin = node.pages.origins.getOldestOrigin()
 	})
 	return origin
-}
-
-// outdateUnsavedPages makes the next open drop pages whose unsaved bytes may have been discarded, which changes no data version.
-func (pages *pageState) outdateUnsavedPages() {
-	if pages.version.isBuffered {
-		pages.version.committed = math.MaxUint64
-	}
 }
 
 // recallFile is revokeFile for a recall, and for any other revocation outside a request. A hold can precede the marker under

@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
@@ -50,7 +51,7 @@ func TestSizeOfAFileWithStoresIsRestoredOnlyUnderTheWriteLease(t *testing.T) {
 		file.cache.SetBackend(file)
 		file.cache.updateNode(file.id, func(node *node) {
 			node.pages.storerCount, node.pages.restoration.appenderCount = 1, 1
-			node.pages.size.announced, node.pages.size.markedAt = SizeMarker, getNow()
+			node.pages.handleEvent(coherence.MarkerSet{})
 		})
 		if file.cache.restoreSize(file.id); len(file.lookups) > 0 != hasWriteLease {
 			t.Errorf("with hasWriteLease %t there were %d lookups, expected some only with it", hasWriteLease, len(file.lookups))
@@ -68,7 +69,8 @@ func TestStatWithANewModeLowersTheSizeOfAFileWithStoresUnderTheWriteLease(t *tes
 	file.fillFirstPage(t, func() {})
 	file.cache.SetBackend(file)
 	file.cache.updateNode(file.id, func(node *node) {
-		node.pages.storerCount, node.pages.size.announced, node.pages.size.markedAt = 1, SizeMarker, getNow()
+		node.pages.storerCount = 1
+		node.pages.handleEvent(coherence.MarkerSet{})
 	})
 	_, _ = file.cache.FetchAttributes(t.Context(), func() (volume.Attributes, error) { // It fails with the lookups.
 		attributes := file.buildAttributes()

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 )
@@ -36,7 +37,7 @@ func (cache *Cache) RecordCapabilityProbe(ctx context.Context, file uint64, mayT
 	}
 	cache.refreshUnleasedSize(ctx, file)
 	var hasOutdatedSizes bool
-	if cache.updateNode(file, func(*node) { hasOutdatedSizes = pages.size.hasOutdatedReadableSizes() }); hasOutdatedSizes && !isTraceable {
+	if cache.updateNode(file, func(*node) { hasOutdatedSizes = pages.kernel.HasOutdatedReadableSizes() }); hasOutdatedSizes && !isTraceable {
 		cache.waitForInodeLock(file)
 	}
 	if hasStorers && mayTruncate {
@@ -53,18 +54,23 @@ func (cache *Cache) RecordCapabilityProbe(ctx context.Context, file uint64, mayT
 func (cache *Cache) waitForEarlierTruncations(file uint64) {
 	var followsTruncation bool
 	cache.waitWhile(file, fragment.RefusalTimeout, func(pages *pageState) bool {
-		if pages.isProbeWaiting || pages.size.truncationCount > 0 || pages.isTruncationExpected() {
+		if pages.isProbeWaiting || pages.kernel.HasAttributeChange() || pages.isTruncationExpected() {
 			followsTruncation = true
 			return true
 		}
 		pages.isProbeWaiting = true
-		followsTruncation = followsTruncation || pages.size.isTruncatedSince(getNow().addDuration(-contentionDuration))
+		followsTruncation = followsTruncation || pages.isTruncatedWithin(contentionDuration)
 		return false
 	})
 	if followsTruncation {
 		cache.waitForInodeLock(file)
 	}
 	cache.updateNode(file, func(node *node) { node.pages.isProbeWaiting, node.pages.fillsHeldUntil = false, math.MaxInt64 })
+}
+
+// isTruncatedWithin reports whether a SETATTR is in progress, or one or an extension was answered less than duration ago.
+func (pages *pageState) isTruncatedWithin(duration time.Duration) bool {
+	return pages.kernel.IsTruncatedSince(coherence.Instant(getNow().addDuration(-duration)))
 }
 
 // waitForInodeLock returns when the calls that have the lock of file have ended, or after ReplyMargin. The caller's own call may be one.
@@ -87,19 +93,15 @@ func (cache *Cache) startLockWait(file uint64) <-chan struct{} {
 
 // takeInodeLock takes and releases the lock of file, records that the earlier calls have ended, and returns the kernel's size after that.
 func (cache *Cache) takeInodeLock(file uint64) (kernelSize uint64, isTaken bool) {
-	var count, resizeCount uint64
-	cache.updateNode(file, func(node *node) { count, resizeCount = node.pages.size.readable.count, node.pages.size.resizeCount })
+	var ticket coherence.LockTicket
+	cache.updateNode(file, func(node *node) { ticket = node.pages.kernel.GetLockTicket() })
 	_ = cache.backend.UseInode(file, func() bool { return cache.admitIgnoredLookup(file) }, func(waitForLock func() (uint64, error)) {
 		var err error
 		kernelSize, err = waitForLock()
 		isTaken = err == nil
 	})
 	if isTaken {
-		cache.updateNode(file, func(node *node) {
-			size := &node.pages.size
-			size.readable.removeOlderSizes(count, kernelSize)
-			size.isResizePending = size.isResizePending && size.resizeCount != resizeCount
-		})
+		cache.reportEvent(file, coherence.LockPassed{Ticket: ticket, KernelSize: kernelSize})
 	}
 	return kernelSize, isTaken
 }
@@ -108,8 +110,7 @@ func (cache *Cache) takeInodeLock(file uint64) (kernelSize uint64, isTaken bool)
 // may have read size from the kernel. A probe is not used up, because the kernel sends it before it takes the inode's lock.
 func (cache *Cache) CheckCapabilityProbe(file, size uint64) (isProbed, isKernelSize bool) {
 	cache.updateNode(file, func(node *node) {
-		state := &node.pages.size
-		isProbed, isKernelSize = state.isProbed, state.mayHaveRead(size)
+		isProbed, isKernelSize = node.pages.size.isProbed, node.pages.kernel.MayHaveRead(size)
 	})
 	return isProbed, isKernelSize
 }
@@ -117,7 +118,7 @@ func (cache *Cache) CheckCapabilityProbe(file, size uint64) (isProbed, isKernelS
 // areFillsHeld reports whether a READ must wait for a truncation. It must not if a lookup or a recall waits for the READ.
 func (pages *pageState) areFillsHeld() bool {
 	isHeld := pages.isTruncationExpected() && len(pages.size.lookups) == 0 && !pages.isRecallBlocked() || pages.isWriteBackSuspended && pages.storerCount > 0
-	return (isHeld || pages.size.isResizeSent) && !pages.size.isDraining
+	return (isHeld || pages.kernel.IsTruncationSent()) && !pages.kernel.IsDraining()
 }
 
 // hasHeldFillAt reports whether a READ that includes offset is waiting for a truncation.
@@ -144,14 +145,15 @@ func (pages *pageState) isTruncationExpected() bool {
 func (cache *Cache) BeginSync(file uint64) (finish func()) {
 	cache.updateNode(file, func(node *node) {
 		node.pages.beginLockedRequest()
-		node.pages.size.extension = ownExtension{}
+		node.pages.settleExtension()
 	})
 	return func() { cache.updateNode(file, func(node *node) { node.pages.finishLockedRequest() }) }
 }
 
 // beginLockedRequest records the arrival of a request for which the kernel holds the inode's lock.
 func (pages *pageState) beginLockedRequest() {
-	pages.syncStartedAt, pages.size.isResizePending = getNow(), false
+	pages.syncStartedAt = getNow()
+	pages.handleEvent(coherence.LockedRequestReceived{})
 }
 
 func (pages *pageState) finishLockedRequest() {
@@ -162,17 +164,16 @@ func (pages *pageState) finishLockedRequest() {
 }
 
 // BeginTruncation precedes a request after which the kernel sets the size of file itself, even if the
-// reply is outdated. size is the requested size, or math.MaxUint64. FinishTruncation must follow.
+// reply is outdated. size is the requested size, or coherence.NoSize. FinishTruncation must follow.
 func (cache *Cache) BeginTruncation(file, size uint64) {
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
-		pages.size.truncationCount++
-		if size != math.MaxUint64 {
-			pages.restoration.unlockExpectedUntil = 0
+		pages.handleEvent(coherence.TruncationBegun{Size: size})
+		if size == coherence.NoSize {
+			return
 		}
-		pages.size.extension = ownExtension{} // The inode's lock has ordered this call after that one.
-		pages.size.truncatedSize, pages.size.isResizePending = size, false
-		if pages.size.lowerBound = min(pages.size.lowerBound, size); size != math.MaxUint64 && pages.storerCount > 0 {
+		pages.restoration.unlockExpectedUntil = 0
+		if pages.storerCount > 0 {
 			pages.fillsHeldUntil = math.MaxInt64
 		}
 	})
@@ -226,16 +227,11 @@ func (cache *Cache) waitForEarlierLookups(file uint64) {
 // FinishTruncation must be followed by the reply without a wait for the pages of file.
 func (cache *Cache) FinishTruncation(file uint64) {
 	cache.updateNode(file, func(node *node) {
-		node.pages.size.truncationCount--
-		node.pages.size.truncatedAt = getNow()
-		if size := &node.pages.size; size.isResized {
-			size.readable.removeSizesBelow(SizeMarker)
-			size.addReadableSize(size.truncatedSize)
-		}
-		if node.pages.size.truncatedSize != math.MaxUint64 { // After another change, a probed truncation can still be waiting for the lock.
+		if node.pages.kernel.IsTruncating() { // After another change, a probed truncation can still be waiting for the lock.
 			node.pages.fillsHeldUntil = 0
 		}
-		node.pages.size.isResized, node.pages.isWriteBackSuspended = false, false
+		node.pages.isWriteBackSuspended = false
+		node.pages.handleEvent(coherence.TruncationFinished{})
 	})
 }
 
@@ -245,12 +241,12 @@ func (cache *Cache) FinishTruncation(file uint64) {
 func (cache *Cache) MarkAfterTruncation(file uint64, call *LockedCall, size uint64) (marker uint64, isMarked bool) {
 	var imposed *imposedSize
 	cache.updateNode(file, func(node *node) {
-		imposed = node.pages.size.newImposedSize(call, size)
-		node.pages.size.ownChangeCount, node.pages.size.ownEnd, node.pages.size.isResized = cache.invalidationCount.Add(1), 0, true
+		imposed = node.pages.newImposedSize(call, size)
+		node.pages.handleEvent(coherence.TruncationApplied{ChangedAt: cache.invalidationCount.Add(1)})
 	})
 	// A larger size that follows the reply has the effect of such a marker. A notification that waits for a READ has stored its size.
 	cache.waitWhile(file, ReplyMargin, func(pages *pageState) bool {
-		return slices.ContainsFunc(pages.size.pendingRaises, func(raisedSize uint64) bool { return raisedSize > size && !pages.hasHeldFillAt(raisedSize-1) })
+		return slices.ContainsFunc(pages.kernel.ListPendingRaises(), func(raisedSize uint64) bool { return raisedSize > size && !pages.hasHeldFillAt(raisedSize-1) })
 	})
 	return cache.markIfContended(file, imposed)
 }
@@ -260,12 +256,12 @@ func (cache *Cache) markIfContended(file uint64, imposed *imposedSize) (marker u
 	lacksWriteLease, isLocked := cache.lacksLeaseForStores(file), cache.hasLockedAppender(file)
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
-		isInUse := len(pages.fills) > 0 || !isLocked && pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)
+		isInUse := len(pages.fills) > 0 || !isLocked && pages.getFillTime() != 0 && getNow() < pages.getFillTime().addDuration(contentionDuration)
 		isMarked = pages.userCount > 0 && (pages.expiry == 0 || lacksWriteLease || isInUse && getNow() < node.contendedUntil)
-		if pages.size.isResizePending = !isMarked; !isMarked {
+		pages.handleEvent(coherence.ResizeDecided{IsMarked: isMarked})
+		if !isMarked {
 			cache.setImposedSize(file, pages, imposed)
 		}
-		pages.size.resizeCount++
 	})
 	if !isMarked {
 		return 0, false
@@ -281,7 +277,7 @@ func (cache *Cache) markIfContended(file uint64, imposed *imposedSize) (marker u
 		isMarked = false
 	}
 	cache.updateNode(file, func(node *node) {
-		marker = node.pages.size.marker
+		marker, _ = node.pages.kernel.GetMarker()
 		if isMarked = isMarked && node.pages.userCount > 0 && marker >= SizeMarker; !isMarked {
 			cache.setImposedSize(file, &node.pages, imposed)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
@@ -54,7 +55,9 @@ func TestExtensionOfAContendedFileLeavesTheMarker(t *testing.T) {
 	file.fillFirstPage(t, func() {})
 	file.cache.kernel = file
 	file.cache.updateNode(file.id, func(node *node) {
-		node.contendedUntil, node.pages.size.decreasedAt = getNow().addDuration(contentionDuration), getNow()
+		node.contendedUntil = getNow().addDuration(contentionDuration)
+		node.pages.handleEvent(coherence.MarkerSet{})
+		node.pages.handleEvent(coherence.ReplyPrepared{Size: 100, IsRevocable: true})
 	})
 	if file.cache.BeginExtension(file.id, new(LockedCall)).FinishExtension(200); file.raisedSize.Load() != SizeMarker {
 		t.Errorf("the kernel's size was raised to %d, expected the marker", file.raisedSize.Load())
@@ -101,7 +104,7 @@ func TestTruncationWaitsForANotificationOfTheOldSize(t *testing.T) {
 		elapsed = time.Since(start)
 	}}
 	file.cache.BeginTruncation(file.id, 10)
-	if file.cache.raiseSize(new(file.buildAttributes()), SizeFromReply, func(*sizeState) bool { return false }); elapsed < ReplyMargin {
+	if file.cache.raiseSize(new(file.buildAttributes()), SizeFromReply, func(*coherence.File) bool { return false }); elapsed < ReplyMargin {
 		t.Errorf("the truncation may be answered after %v, expected %v", elapsed, ReplyMargin)
 	}
 }

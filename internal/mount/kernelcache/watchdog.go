@@ -20,12 +20,12 @@ func (cache *Cache) armWatchdog(file uint64, pages *pageState, expiry clock.Inst
 	if pages.mayHaveStores() {
 		pages.watchdogSlot.RecordStores()
 	}
-	return isArmed && (!pages.size.hasLastPage || pages.watchdogSlot.RecordPadding(pages.size.paddedSize))
+	return isArmed && (!pages.kernel.HasPaddedPage() || pages.watchdogSlot.RecordPadding(pages.kernel.GetPaddedSize()))
 }
 
 // disarmWatchdog requires the stripe's lock.
 func (cache *Cache) disarmWatchdog(file uint64, node *node) {
-	if cache.watchdog.Disarm(&node.pages.watchdogSlot) && !node.pages.size.isMarked {
+	if cache.watchdog.Disarm(&node.pages.watchdogSlot) && !node.pages.kernel.IsMarked() {
 		cache.recordMarker(file, node)
 	}
 }
@@ -33,7 +33,7 @@ func (cache *Cache) disarmWatchdog(file uint64, node *node) {
 // adoptWatchdogMarker precedes a request that the kernel may have derived from a marker which the watchdog has set.
 // It requires the stripe's lock.
 func (cache *Cache) adoptWatchdogMarker(file uint64, node *node) {
-	if node.pages.watchdogSlot.IsRaised() && !node.pages.size.isMarked {
+	if node.pages.watchdogSlot.IsRaised() && !node.pages.kernel.IsMarked() {
 		cache.recordMarker(file, node)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 )
 
@@ -50,7 +51,8 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 		node.pages.writeCount++
 		node.pages.beginLockedRequest()
 		size.endMisplacedCall() // The inode's lock has ordered this write after that one.
-		write.IsAtMarker, write.MayBeAtEnd = size.markedAt != 0 && isMarker(kernelOffset), size.mayHaveBeen(kernelOffset)
+		_, markedAt := node.pages.kernel.GetMarker()
+		write.IsAtMarker, write.MayBeAtEnd = markedAt != 0 && isMarker(kernelOffset), node.pages.kernel.MayHaveBeenEnd(kernelOffset)
 	})
 	if write.hasLock = isAppend || write.IsAtMarker; isAppend || write.MayBeAtEnd {
 		write.maxEnd = math.MaxUint64
@@ -71,12 +73,12 @@ func (cache *Cache) BeginExtension(file uint64, call *LockedCall) *Write {
 // kernel then has another size than the offset, so a repetition is at that offset only if its caller has chosen it.
 func (write *Write) Reject(ctx context.Context) {
 	var isKernelSize bool
-	write.cache.updateNode(write.file, func(node *node) { isKernelSize = !node.pages.size.isMarked })
+	write.cache.updateNode(write.file, func(node *node) { isKernelSize = !node.pages.kernel.IsMarked() })
 	if isKernelSize {
 		write.cache.revokeFile(write.file)
 	}
 	write.cache.refreshUnleasedSize(ctx, write.file)
-	write.cache.updateNode(write.file, func(node *node) { delete(node.pages.size.former.sizes, write.kernelOffset) })
+	write.cache.reportEvent(write.file, coherence.WriteRejected{Offset: write.kernelOffset})
 }
 
 // Suspend undoes PrepareWrite after an attempt that had no effect, so that no READ waits for the write until its next attempt.
@@ -97,7 +99,8 @@ func (cache *Cache) AddSizeUser(file uint64) {
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		if pages.countUser(HandleKind{IsWritable: true}, 1); pages.userCount == 1 {
-			pages.expiry, pages.size.isMarked = 0, false
+			pages.expiry = 0
+			pages.handleEvent(coherence.MarkerDoubted{})
 		}
 	})
 }
@@ -125,7 +128,7 @@ func (write *Write) PrepareWrite() {
 		pages.preparedWrites = append(pages.preparedWrites, write)
 		mustDrop = pages.mayHaveOldPages() && write.requested.start < write.requested.end
 		pages.writeNumber++
-		mustSettle = write.maxEnd > size.paddedSize && (size.hasLastPage || size.droppedAt > size.settledAt)
+		mustSettle = write.maxEnd > pages.kernel.GetPaddedSize() && pages.kernel.MayUsePadding()
 		return false
 	})
 	if !mustSettle && !mustDrop {
@@ -164,16 +167,12 @@ func (pages *pageState) isBeingWritten(filled byteRange) bool {
 func (cache *Cache) dropPadding(file uint64, pages *pageState) {
 	pages.changeMutex.Lock()
 	defer pages.changeMutex.Unlock()
-	var mustDrop bool
+	var actions coherence.ActionSet
 	var start uint64
 	cache.updateNode(file, func(*node) {
-		mustDrop, start = pages.size.hasLastPage, pages.size.paddedSize&^uint64(os.Getpagesize()-1)
-		pages.size.hasLastPage = false
+		actions, start = pages.handleEvent(coherence.PaddingDropBegun{}), pages.kernel.GetPaddedSize()&^uint64(os.Getpagesize()-1)
 	})
-	if mustDrop {
-		cache.dropRange(file, byteRange{start, wholeFile.end})
-		cache.updateNode(file, func(*node) { pages.size.droppedAt = getNow() })
-	}
+	cache.executeDrop(file, byteRange{start, wholeFile.end}, actions)
 	cache.waitForSizeReaders(file, 0)
 }
 
@@ -186,8 +185,8 @@ func (write *Write) Finish(offset uint64, length int) {
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		// The kernel then raises its size to a value that the file never had, or that a later truncation has replaced.
-		isSizeWrong := isMisplaced || write.isWrittenThrough && offset+uint64(length) > pages.size.announced
-		mustRevoke = isSizeWrong && pages.userCount > 0 && !pages.size.isMarked
+		isSizeWrong := isMisplaced || write.isWrittenThrough && offset+uint64(length) > pages.kernel.GetAnnouncedSize()
+		mustRevoke = isSizeWrong && pages.userCount > 0 && !pages.kernel.IsMarked()
 		mustDrop = length > 0 && (pages.mayHaveOldPages() || len(pages.fills) > 0)
 	})
 	if mustRevoke {
@@ -208,8 +207,8 @@ func (write *Write) correctUnleasedSize(end uint64) {
 	var mustRaise bool
 	write.cache.updateNode(write.file, func(node *node) {
 		pages := &node.pages
-		if mustRaise = pages.userCount == 0 && end > pages.size.announced; mustRaise {
-			pages.size.beginRaise(end)
+		if mustRaise = pages.userCount == 0 && end > pages.kernel.GetAnnouncedSize(); mustRaise {
+			pages.handleEvent(coherence.RaiseBegun{Size: end})
 		} else {
 			write.cache.outdateSize(write.file, pages)
 		}
@@ -221,7 +220,7 @@ func (write *Write) correctUnleasedSize(end uint64) {
 
 // RecordCommit follows Finish if the request of a write with NeedsCommit succeeds.
 func (write *Write) RecordCommit() {
-	write.cache.updateNode(write.file, func(node *node) { node.pages.size.readable.removeSizesBelow(write.committedEnd) })
+	write.cache.reportEvent(write.file, coherence.WriteCommitted{End: write.committedEnd})
 }
 
 // FinishExtension records that the kernel raises its size to size after the reply, which is 0 after a failure. Recent kernels
@@ -229,15 +228,14 @@ func (write *Write) RecordCommit() {
 func (write *Write) FinishExtension(size uint64) {
 	var imposed *imposedSize
 	write.cache.updateNode(write.file, func(node *node) {
-		if size > node.pages.size.lowerBound {
-			imposed = node.pages.size.newImposedSize(write.Call, size)
+		if size > node.pages.kernel.GetLowerBound() {
+			imposed = node.pages.newImposedSize(write.Call, size)
 		}
 	})
 	if write.recordEnd(size, size > 0, false); size > 0 {
-		recordTime := func(node *node) { node.pages.size.truncatedAt = getNow() }
-		write.cache.updateNode(write.file, recordTime)
+		write.cache.reportEvent(write.file, coherence.AllocationFinished{})
 		write.cache.markIfContended(write.file, imposed)
-		write.cache.updateNode(write.file, recordTime)
+		write.cache.reportEvent(write.file, coherence.AllocationFinished{})
 	}
 }
 
@@ -250,19 +248,17 @@ func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) (mu
 		pages.writeCount--
 		write.endPreparation(pages)
 		if hasEffect {
-			pages.restoration.holds.count, pages.restoration.idleRecallCount = 0, 0
-			pages.version.isBuffered, pages.restoration.delay, pages.size.ownChangeCount = true, 0, cache.invalidationCount.Add(1)
-			// An asynchronous write holds the lock only if it was an extension when it was submitted.
-			hasLock := write.hasLock || !pages.size.mayHaveReached(kernelEnd)
-			if mustRaise = pages.size.recordWrite(kernelEnd, write.receivedAt, isMisplaced, write.IsRaiseDelayed) && pages.userCount > 0; hasLock && write.NeedsCommit {
+			pages.restoration.holds.count, pages.restoration.idleRecallCount, pages.restoration.delay = 0, 0, 0
+			actions := pages.handleEvent(coherence.WriteFinished{
+				End: kernelEnd, ReceivedAt: coherence.Instant(write.receivedAt), ChangedAt: cache.invalidationCount.Add(1), IsMisplaced: isMisplaced,
+				IsRaiseDelayed: write.IsRaiseDelayed, NeedsCommit: write.NeedsCommit, HasLock: write.hasLock, HasWriters: pages.writerCount > 0,
+			})
+			if actions.Has(coherence.AwaitCommit) {
 				write.committedEnd = kernelEnd
-			} else if hasLock {
-				pages.size.readable.removeSizesBelow(kernelEnd)
 			}
-			loweringCount = pages.size.loweringCount
+			mustRaise, loweringCount = actions.Has(coherence.RaiseSize) && pages.userCount > 0, pages.kernel.GetLoweringCount()
 		}
 		if isMisplaced {
-			pages.addFormerSize(kernelEnd) // The next part of the call starts there.
 			write.Call = &LockedCall{thread: procfs.Thread(write.thread)}
 			pages.size.misplacedAt, pages.size.misplacedCall, pages.restoration.holds.racedAt = getNow(), write.Call, getNow()
 			cache.scheduleRestoration(file, pages)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -148,7 +149,7 @@ func TestAppendAtAnOutdatedSizeNeedsLoweringOnlyAfterATruncation(t *testing.T) {
 		file.cache.Release(file.id, HandleKind{})
 		file.cache.BeginWrite(file.id, 0, kernelSize, length, true).Finish(trueSize, length)
 		file.cache.updateNode(file.id, func(node *node) {
-			if actual := node.pages.size.mayExceed(trueSize + length); actual != expected {
+			if actual := node.pages.kernel.MayExceed(trueSize + length); actual != expected {
 				t.Errorf("after an append at %d, mayExceed is %t, expected %t", trueSize, actual, expected)
 			}
 		})
@@ -162,7 +163,7 @@ func (*leasedFile) LookUpFile(uint64, func(uint64)) (uint64, error) {
 
 func TestShortReadIsRefusedIfTheRootIsUnreachable(t *testing.T) {
 	file := openLeasedFile(100)
-	file.cache.updateNode(file.id, func(node *node) { node.pages.size.announced, node.pages.size.markedAt = SizeMarker, getNow() })
+	file.cache.updateNode(file.id, func(node *node) { node.pages.handleEvent(coherence.MarkerSet{}) })
 	attributes := file.buildAttributes()
 	if err := file.cache.lowerSize(t.Context(), &attributes, 0, func() {}); volume.GetErrno(err) != syscall.EHOSTUNREACH {
 		t.Errorf("lowering the size returned %v, expected EHOSTUNREACH as the errno", err)

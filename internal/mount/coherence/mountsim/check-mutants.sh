@@ -11,10 +11,17 @@ check_mutant no-marker RandomRuns/readers/idle 'early end of file' \
   mount/kernelcache/size.go 'cache.notifySize(file, marker)' '_ = marker'
 
 check_mutant no-drop-at-recall RandomRuns/readers/idle 'stale read|zeros' \
-  mount/kernelcache/drop.go 'if mustDrop {' 'if false && mustDrop {'
+  mount/coherence/pages.go 'selectIf(mustDrop, DropPages)' 'selectIf(mustDrop, 0)'
 
 check_mutant no-lowering-before-short-read RandomRuns/readers/idle 'zeros from splice' \
   mount/kernelcache/fill.go 'err = cache.lowerSize(ctx, &attributes, receivedAt, uncover)' '_ = receivedAt'
+
+check_mutant ignored-lookup-trusted RandomRuns/readers/idle 'zeros from splice|visible marker|wrong size' \
+  mount/coherence/size.go 'lookup.KernelSize <= lookup.ExpectedSize' 'true'
+
+check_mutant padding-kept-at-append RandomRuns/appends/idle 'zeros' \
+  mount/coherence/pages.go 'selectIf(hadPadding, DropPages|ReportPaddingDrop)' 'selectIf(hadPadding, 0)' \
+  mount/kernelcache/write.go 'mustDrop = pages.mayHaveOldPages() &&' 'mustDrop = false &&'
 
 check_mutant fill-without-write-lease RandomRuns/stores/idle 'lost data' \
   mount/kernelcache/stores.go 'if !isNeeded {' 'if true {'
