@@ -47,12 +47,22 @@ A read that finds a large write of its own mount in progress waits for its end. 
 
 **Tests.** `TestLargeReadsHaveOneVersion`, `TestReadPartAfterAChange` and `large_read_is_torn.py`.
 
+## A read of many short segments was torn before Linux 6.13 (fixed)
+
+Those kernels split a call at 256 segments. Refusing to mount on them was rejected: it would exclude Debian 13 and Rocky Linux 9 for a case that `/proc` can decide.
+
+**Fix.** Under that limit, each READ from 256 bytes on leaves a snapshot. After such a short part, an unknown call counts as a new one, so no read fails that succeeded before.
+
+**Cost.** Only under that limit, and below the noise: the median `pread` of 4 KiB took 39, 36 and 43 µs before, and 45, 35 and 39 µs after, in alternating runs on three loaded cores.
+
+**Test.** `segmented_read_is_torn.py` shows its mounts a fixed limit of 256. It found two versions in one read before the fix, and one after.
+
 ## What remains
 
 | Case | State |
 |---|---|
 | A large read of two threads outside the PID namespace, through one descriptor and of one range | Their requests have thread 0 and one lock owner, so nothing tells whose part is next. |
-| A `readv` of over 256 short segments, under the default limit of pages | Not built. Each read from 256 bytes on could be such a part, so ordinary sequential reads would get `EINTR`. |
+| An asynchronous or untraceable read of over 256 short segments, under the default limit of pages | Not built. Each read from 256 bytes on could be such a part, so ordinary sequential reads would get `EINTR`. |
 | `stat` and mappings on the writer's own mount see the first parts of a large write, as on ext4 | Not built. The write may be waiting for that page fault. |
 | Zeros past the end | No sound fix: `filemap_splice_read` takes the page and then the size under no lock, and the kernel does not tell who holds a page ([kernel-cache.md](kernel-cache.md)). Debian's 6.12.124 makes direct reads for a direct handle, which ends it without `--cached-reads`. Linux 7.3.0 does not: `sendfile` returned cached bytes while the mount was stopped. No script provokes it. |
 | The marker from a stalled `SEEK_END` | Not fixed. The thread reads the size after the last reply, and without the marker `sendfile` would find a false end once the lease is over. `stalled_seek_returns_marker.py` shows it. Zeros after a stalled append were [345](bug-345-stalled-call-stores-old-size.md). |

@@ -107,12 +107,23 @@ func (device *Device) WaitForWrites(nodeID, limit uint64) {
 
 // OrderRead calls register after each earlier READ of the same thread for which MayBeReadPart is true has passed its own call, and before the later ones do.
 func (request *Request) OrderRead(register func()) {
-	request.worker.device.waitForRequests(kindReadPart, func(state *orderState) bool {
-		return state.thread.Load() == request.Pid && state.value.Load() < request.Unique
-	})
+	if !request.isShortSynchronousRead() {
+		request.worker.device.waitForRequests(kindReadPart, func(state *orderState) bool {
+			return state.thread.Load() == request.Pid && state.value.Load() < request.Unique
+		})
+	}
 	if register(); request.Opcode == OpRead {
 		request.worker.order.finishRequest()
 	}
+}
+
+// isShortSynchronousRead reports whether request is a READ below GetMinPartLength whose call has had the replies to all earlier parts.
+func (request *Request) isShortSynchronousRead() bool {
+	if request.Opcode != OpRead {
+		return false
+	}
+	input, _ := ParseInput[fuse.ReadIn](request)
+	return input.Flags&unix.O_DIRECT == 0 && int(input.Size) < request.worker.device.GetMinPartLength()
 }
 
 func (device *Device) waitForInodeRequests(nodeID uint64, kind requestKind, matchesValue func(uint64) bool) {

@@ -31,9 +31,17 @@ func (device *Device) GetMinPartLength() int {
 	return min(MaxTransferSize, (device.pageLimit-1)*os.Getpagesize()+1)
 }
 
-// MayBeReadPart reports whether a direct READ can reach GetMinPartLength, or follow one that has.
+// GetMinVectorPartLength returns the lowest length at which the kernel splits any call. Below WholeTransferPageCount, that is one byte for each segment.
+func (device *Device) GetMinVectorPartLength() int {
+	if device.pageLimit < WholeTransferPageCount {
+		return device.pageLimit
+	}
+	return device.GetMinPartLength()
+}
+
+// MayBeReadPart reports whether a direct READ can reach GetMinVectorPartLength, or follow one that has.
 func (device *Device) MayBeReadPart(input *fuse.ReadIn) bool {
-	return max(input.Offset, uint64(input.Size)) >= uint64(device.GetMinPartLength())
+	return max(input.Offset, uint64(input.Size)) >= uint64(device.GetMinVectorPartLength())
 }
 
 // readPageLimit returns the part of WholeTransferPageCount that the limit at path permits.

@@ -147,7 +147,7 @@ func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 		mount.logger.Warn("mmap with MAP_SHARED fails with ENODEV before Linux 6.6; --cached-reads allows it on read-only descriptors")
 	}
 	if limit := mount.device.GetPageLimit(); limit < fusedev.WholeTransferPageCount {
-		mount.logger.Info("a call whose buffers touch more pages than the kernel's limit is not atomic; from Linux 6.13, raise fs.fuse.max_pages_limit",
+		mount.logger.Info("an asynchronous call whose buffers touch more pages than the kernel's limit is not atomic; from Linux 6.13, raise fs.fuse.max_pages_limit",
 			"limit", limit, "required", fusedev.WholeTransferPageCount)
 	}
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))

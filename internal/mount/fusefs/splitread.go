@@ -27,6 +27,8 @@ type splitRead struct {
 	finished chan struct{}
 	// openRequest identifies the handle.
 	openRequest, end uint64
+	// isShort states that only a call with many segments can have such a part.
+	isShort bool
 }
 
 // splitReads has the latest READ of each thread, if that has reached the kernel's limit. The zero value is empty.
@@ -56,9 +58,10 @@ func (fs *fileSystem) beginReadPart(request request, input *fuse.ReadIn, file *o
 				previous = nil
 			}
 		}
-		mayContinue := int(input.Size) >= fs.device.GetMinPartLength()
+		mayContinue := int(input.Size) >= fs.device.GetMinVectorPartLength()
 		if previous != nil || mayContinue {
 			current = &splitRead{finished: make(chan struct{}), openRequest: file.openRequest, end: input.Offset + uint64(input.Size)}
+			current.isShort = int(input.Size) < fs.device.GetMinPartLength()
 		}
 		if mayContinue {
 			reads.Add(getReaderKey(request, input, current.end), current)
@@ -73,6 +76,9 @@ func (fs *fileSystem) beginReadPart(request request, input *fuse.ReadIn, file *o
 	}
 	current.part.GetCallProgress = func() (uint64, bool) {
 		progress := fs.inspectCallProgress(request, *input)
+		if !progress.isKnown && previous != nil && previous.isShort { // EINTR would fail ordinary sequential reads.
+			return 0, true
+		}
 		return progress.length, progress.isKnown
 	}
 	return volume.WithReadPart(uninterruptible, &current.part), func() {
