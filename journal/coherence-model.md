@@ -30,6 +30,8 @@ Two runs of 28 groups of 20 seeds differed in 10 groups.
 | The position under a lock is the marker | 64 of 200, no stall | [310](bug-310-size-marker.md) | 0 of 2,000 now |
 | A page is dirty without the write lease, after a fault of 250 ms and a recall of 1 s | 3 of 200, no stall | New. A recall waited for the end of a `fallocate` that had long ended, because the hold of appends had the lock that would have shown it. | Fixed: each request under the lock ends that wait. |
 | `splice` returns zeros past the end | 1 of 300, stalls below 100 ms | New. During a slow truncation, the mount recorded the size of lookups that the kernel ignored. A revocation then answered the READ requests above that size as empty. | Fixed. No lookup begins during a truncation, which also ends a loop of about 8,000 a second. |
+| `SEEK_END` returns the marker without a stall of its own | 3 of 700, stalls below 100 ms | New. A `link` stalled before it stored the marker, and a LOOKUP's record replaced that of the `link`. The mount then lowered the size too early. | Fixed |
+| `fstat` returns a link count that is too high | 1 of 700, with a pause of the thread | New. It reads the cached count late, after a lookup has stored its additional link. | Listed under 313 |
 | `EINTR` or `SIGBUS` after `chmod`, with no stall | 1 of 200 | The thread's next append had the lock and waited for the READ, so nothing proved that the `chmod` had ended. | Narrowed: any sleep proves it if the size was unchanged. 336 stays open. |
 
 The first checker reported an early end of file in 10 of 200 runs. That was its own error: a call may miss an extension of its own mount until that has returned or another call has seen it.

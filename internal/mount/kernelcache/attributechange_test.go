@@ -82,3 +82,16 @@ func (*leasedFile) RaiseSize(uint64, uint64) error { return nil }
 
 // ignoreDecrease records that the kernel may still have the marker.
 func ignoreDecrease(node *node) { node.pages.handleEvent(coherence.RaiseSent{Size: SizeMarker}) }
+
+func TestLookupWithTheMarkerDoesNotHideAStalledCall(t *testing.T) {
+	file, stalled, lookup := openLeasedFile(100), new(LockedCall), new(LockedCall)
+	lookup.hasEnded.Store(true)
+	file.cache.reportEvent(file.id, coherence.MarkerSet{})
+	file.cache.keepKernelSize(file.id, stalled, 100)
+	file.cache.keepKernelSize(file.id, lookup, 100)
+	file.cache.updateNode(file.id, func(node *node) {
+		if node.pages.size.misplacedCall != stalled {
+			t.Error("the size may be lowered before the stalled call has stored the marker, expected a wait for that call")
+		}
+	})
+}

@@ -93,6 +93,8 @@ func (cache *Cache) keepKernelSize(file uint64, call *LockedCall, resultSize uin
 		case announced < SizeMarker:
 			size = max(size, announced)
 			state.addReader(uint32(call.thread))
+		case state.misplacedAt != 0 && call.hasEnded.Load(): // A LOOKUP must not hide an earlier call that may still store the marker.
+			size, state.misplacedAt = announced, getNow()
 		default:
 			size, state.misplacedAt, state.misplacedCall = announced, getNow(), call
 		}

@@ -87,7 +87,7 @@ var (
 	// failureKinds are the known issues 314 and 336, which return no wrong answer.
 	failureKinds = []violationKind{failedCall, failedFault}
 	// stallKinds adds 310 and 313.
-	stallKinds = append([]violationKind{wrongPosition, visibleMarker, splicedZeros}, failureKinds...)
+	stallKinds = append([]violationKind{wrongPosition, visibleMarker, splicedZeros, wrongLinkCount}, failureKinds...)
 )
 
 var machines = map[string]machine{
