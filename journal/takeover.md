@@ -56,6 +56,12 @@ site pin the file's new path. A rename within a directory needs no new pin, and 
 Leaving the new file at the owner would also cost three round trips for a plain save, but five for one with `fchmod` and `chmod`, as USD makes.
 Dominance had the same flaw more slowly: two saves 5 s apart were a demand of 5 s, and moved the whole directory. It now needs work in six reports.
 
+## Sealing after a takeover
+The scripts of bugs 507 and 603 required that a remote `chmod -R` leaves every file with its first site, which a takeover must not. They now require what the loans broke: each owner has its bytes.
+The first also showed a real gap. Files that take longer than a round trip stay, so a publisher's `chmod -R` and `seal` would have tied an asset for good to a site with few of its bytes.
+`seal` therefore returns an automatically moved top directory to its source, if that still has most of the bytes. It costs each seal in place one more request.
+A tree that has moved whole is lost with its new site, like anything else that this site owns.
+
 ## Ping-pong
 A first return now waits 20 s instead of 4 minutes, so that a wrong guess is cheap to undo. A second one waits 16 minutes. `bench ping-pong` at full size, on 4 busy cores:
 51,237 handoffs while settling, then 8, and takeovers in 32 to 103 s. Before, it had 48,715, 770, and 34 to 122 s.

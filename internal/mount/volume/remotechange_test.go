@@ -67,3 +67,27 @@ func TestSustainedChangesTakeOverTheirTreeWithItsExtents(t *testing.T) {
 		}
 	}
 }
+
+func TestPulledDirectoryIsSealedAtTheSiteOfItsBytes(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{SiteCount: 2, NodesPerSite: 1, ShardCount: 2, Shape: wan.Shape{RTT: 10 * time.Millisecond}})
+	creator, far := startVolume(t, cluster, 1, Config{}), startVolume(t, cluster, 2, Config{})
+	asset, _ := creator.makeFilledDirectory(fragment.RootID, "asset")
+	getOwner := func(id uint64) uint32 {
+		grant, err := far.inspectFragment(t.Context(), id)
+		requireErrno(t, err, 0)
+		return grant.OwnerSite
+	}
+	noteCount := 0
+	cluster.WaitUntil("the directory has followed the new entries", func() bool {
+		noteCount++
+		_, err := far.MakeNode(t.Context(), nil, asset, fmt.Sprint("note", noteCount), 0o644, 0)
+		requireErrno(t, err, 0)
+		return getOwner(asset) == 2
+	})
+	request := SealRequest{Source: Attributes{ID: asset, Mode: syscall.S_IFDIR | 0o755}, Target: Name{fragment.RootID, "asset"}}
+	requireErrno(t, far.Seal(t.Context(), nil, request), 0)
+	if owner := getOwner(far.lookUpName(fragment.RootID, "asset").ID); owner != 1 {
+		t.Errorf("site %d owns the sealed tree, expected site 1, which has its bytes", owner)
+	}
+}

@@ -72,6 +72,9 @@ func (volume *Volume) Seal(ctx context.Context, caller *pb.Credentials, request 
 			if request.IsSnapshot && current != 0 {
 				return syscall.EEXIST
 			}
+			if !request.IsSnapshot {
+				volume.returnToBytes(ctx, source.ID)
+			}
 			options.Caller = claimant
 			root, err = cluster.sealWithTimeout(options, cmp.Or(request.Timeout, defaultSealTimeout))
 			return err
