@@ -13,7 +13,7 @@ starts anew for each of 600 series, so the application still makes 30% of them, 
 | Store a range for each series | Not built. Two distant numbers would cost hundreds of lookups. |
 | **Store a bitmap of 64 numbers for each part of a series** | Chosen. It is exact, and a name without a number is a series of one. |
 | Record the names by process, like all else in a set | Not possible: after a replay, the application's lookups never reach the mount, so the next recording would lose them. The mount records all failed lookups by directory, its workers' too. |
-| Replay existing names and pages too | Not built. Attributes last 500 ms, so the application sends a request for each inode in any case. `read` is direct, and `mmap` drops a file's pages. |
+| Replay existing names and pages too | Attributes last only 500 ms, so they are [fetched just ahead of the application](attribute-lookahead.md). Pages would gain nothing: `read` is direct, and `mmap` drops a file's pages. |
 
 A directory's names are replayed once the mount has its listing and all its ancestors, so no lookup leaves the machine. The prefetcher ignores the workers' lookups:
 they would count as uses of the set, and let a replay that nobody needs run to its end. The lookups are ordinary system calls, so they cannot change an answer.

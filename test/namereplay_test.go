@@ -39,14 +39,49 @@ func TestOpeningASceneLooksUpTheMissingNamesOfItsWorkingSet(t *testing.T) {
 
 	readLayers("vancouver-3", 1)
 	harness.WaitUntil(t, "the third mount has looked the names up", func() error {
-		metrics, err := cluster.ReadStatus().Sites[0].Mounts[2].ReadMetrics(t.Context())
-		if err != nil {
-			return err
-		}
-		count, err := metrics.SumValues("roamfs_mount_fuse_requests_total")
-		if err == nil && count < missingCount {
+		if count := readRequestCount(t, cluster, 2); count < missingCount {
 			return fmt.Errorf("it has had %v requests, expected at least %d", count, missingCount)
 		}
-		return err
+		return nil
 	})
+}
+
+func TestRepeatedVisitsFetchTheNextAttributesInAdvance(t *testing.T) {
+	const fileCount, visitedCount, minRequestCount = 100, 6, 15
+	t.Setenv("GOMAXPROCS", "4")
+	topology := buildTopology(1, 2)
+	topology.HasMetrics = true
+	cluster := harness.StartCluster(t, topology)
+	for index := range fileCount {
+		harness.RequireNoError(t, os.WriteFile(cluster.GetPath("vancouver-1", fmt.Sprint("file", index)), nil, 0o644))
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	statFiles := func(count int) (requestCount float64) {
+		time.Sleep(time.Second) // The kernel's attributes expire.
+		initialCount := readRequestCount(t, cluster, 1)
+		for index := range count {
+			_, err := os.Stat(cluster.GetPath("vancouver-2", fmt.Sprint("file", index)))
+			harness.RequireNoError(t, err)
+		}
+		time.Sleep(200 * time.Millisecond)
+		return readRequestCount(t, cluster, 1) - initialCount
+	}
+	time.Sleep(2 * time.Second) // A directory that has just changed gives no timeouts, and its visits do not count.
+	harness.WaitUntil(t, "a visit of the first files fetches their successors", func() error {
+		statFiles(fileCount)
+		if count := statFiles(visitedCount); count < minRequestCount {
+			return fmt.Errorf("%d calls of stat caused %v requests, expected at least %d", visitedCount, count, minRequestCount)
+		}
+		return nil
+	})
+}
+
+// readRequestCount returns the number of FUSE requests of a mount of the first site.
+func readRequestCount(t *testing.T, cluster *harness.Cluster, mountIndex int) float64 {
+	metrics, err := cluster.ReadStatus().Sites[0].Mounts[mountIndex].ReadMetrics(t.Context())
+	harness.RequireNoError(t, err)
+	count, err := metrics.SumValues("roamfs_mount_fuse_requests_total")
+	harness.RequireNoError(t, err)
+	return count
 }

@@ -129,6 +129,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 		Connection: connection, MountPoint: mountPoint, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses, ListReferenced: attached.ListReferenced, GetProcess: fusefs.GetProcess,
 		NameCache: attached.GetNameCache(), WriteBackPages: attached.WriteBackPages, MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: chooseBlockCacheBytes(o.blockCacheMiB, getMemoryBytes()),
 	})
+	attached.GetCachedPath = mounted.GetCachedPath
 	attached.SetExitCommand(o.getExitReportArguments(mounted.GetMountID()))
 	if mounted.HasRootSquash() {
 		attached.CheckSquashedAccess = mounted.CheckSquashedAccess

@@ -93,6 +93,7 @@ func (fs *fileSystem) getAttributes(request request) error {
 	if fs.hasDeferredLookup(request.id) { // Expiry does not limit the timeout of a sealed directory.
 		output.SetTimeout(0)
 	}
+	fs.lookahead.RecordUse(request.Pid, request.id, output.Timeout() > 0)
 	return nil
 }
 

@@ -79,6 +79,8 @@ func (fs *fileSystem) lookUpName(request request) error {
 	}
 	if output.SetEntryTimeout(timeout); entry.Attributes.ID == 0 {
 		fs.lookahead.RecordMissingName(request.Pid, request.NodeId, name.Name, timeout > 0)
+	} else {
+		fs.lookahead.RecordUse(request.Pid, entry.Attributes.ID, timeout > 0)
 	}
 	request.finishGrant(&grant)
 	return nil

@@ -66,6 +66,8 @@ type Mount struct {
 	// then take a refusal for a missing file, as Git and SQLite do. It is off because roamfs promises a refusal within 5 s, and a
 	// cut can last for hours. Set it where such programs or jobs without retries run, and can wait (journal/wait-for-heal.md).
 	WaitsForHeal bool
+	// GetCachedPath, if set before Serve, lets the mount fetch attributes in advance. It is that of volume.Volume.
+	GetCachedPath func(id uint64) (path string, isCached bool)
 	// CheckSquashedAccess must be set before Serve if the certificate has root squash.
 	CheckSquashedAccess AccessCheck
 
@@ -95,7 +97,13 @@ func Attach(mountPoint string, options fusedev.Options, logger *slog.Logger) (*M
 }
 
 func (mount *Mount) createLookahead() {
-	mount.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: mount.device.UseOwnMount, GetPath: mount.cache.GetKernelPath})
+	getCachedPath := func(id uint64) (string, bool) {
+		if mount.GetCachedPath == nil {
+			return "", false
+		}
+		return mount.GetCachedPath(id)
+	}
+	mount.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: mount.device.UseOwnMount, GetPath: mount.cache.GetKernelPath, GetCachedPath: getCachedPath})
 }
 
 func (mount *Mount) startWatchdog(mountPoint string) (err error) {

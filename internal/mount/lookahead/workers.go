@@ -28,12 +28,15 @@ type Mount struct {
 	UseOwnMount func(use func(mountPoint string) error) error
 	// GetPath returns the kernel's path of a directory below the mount point.
 	GetPath func(directory uint64) (path string, isKnown bool)
+	// GetCachedPath returns the path of a fragment below the mount point, if the mount can resolve all of it by itself.
+	GetCachedPath func(id uint64) (path string, isCached bool)
 }
 
 // Workers runs the predictions and the replays of one mount. It is safe for concurrent use, and needs no closing.
 type Workers struct {
 	mount       Mount
 	predictions chan *prediction
+	windows     chan *window
 	replays     chan *replayedDirectory
 	// runningCount is at most the capacity of predictions.
 	runningCount atomic.Int32
@@ -44,6 +47,7 @@ type Workers struct {
 		history
 	}
 	recorder nameRecorder
+	order    useOrder
 }
 
 // workerThread is the state of a worker that the handlers of its requests use.
@@ -58,8 +62,9 @@ func NewWorkers(mount Mount) *Workers {
 	if coreCount < minCoreCount {
 		return &Workers{mount: mount}
 	}
+	workerCount := min(coreCount/2, maxWorkerCount)
 	return &Workers{
-		mount: mount, predictions: make(chan *prediction, min(coreCount/2, maxWorkerCount)), replays: make(chan *replayedDirectory, maxQueuedCount),
+		mount: mount, predictions: make(chan *prediction, workerCount), windows: make(chan *window, workerCount), replays: make(chan *replayedDirectory, maxQueuedCount),
 	}
 }
 
@@ -134,6 +139,8 @@ func (workers *Workers) runWorker(mountPoint string) error {
 			if path, isKnown := workers.mount.GetPath(predicted.directory); isKnown {
 				own.lookUpNames(mountPoint, path, predicted.iterateNames)
 			}
+		case taken := <-workers.windows:
+			workers.statWindow(mountPoint, taken)
 		case replayed := <-workers.replays:
 			own.lookUpNames(mountPoint, replayed.path, replayed.iterateNames)
 		case <-end:
@@ -144,23 +151,29 @@ func (workers *Workers) runWorker(mountPoint string) error {
 
 // lookUpNames calls iterateNames with a function that looks one name up in the directory at path. That reports whether it is missing.
 func (own *workerThread) lookUpNames(mountPoint, path string, iterateNames func(isMissing func(name string) bool)) {
-	// An outdated path must not lead out of the mount.
+	usePath(mountPoint, path, func(directory int) {
+		own.isUncached.Store(false)
+		iterateNames(func(name string) bool {
+			var status unix.Statx_t
+			err := unix.Statx(directory, name, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW, 0, &status)
+			return errors.Is(err, unix.ENOENT) && !own.isUncached.Load()
+		})
+	})
+}
+
+// usePath calls use with an O_PATH descriptor of path, if that exists. An outdated path does not lead out of the mount.
+func usePath(mountPoint, path string, use func(descriptor int)) {
 	root, err := unix.Open(mountPoint, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return
 	}
 	defer unix.Close(root) //nolint:errcheck // An O_PATH descriptor has nothing to flush.
-	directory, err := unix.Openat2(root, path, &unix.OpenHow{
-		Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV,
+	descriptor, err := unix.Openat2(root, path, &unix.OpenHow{
+		Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV,
 	})
 	if err != nil {
 		return
 	}
-	defer unix.Close(directory) //nolint:errcheck // The same.
-	own.isUncached.Store(false)
-	iterateNames(func(name string) bool {
-		var status unix.Statx_t
-		err := unix.Statx(directory, name, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW, 0, &status)
-		return errors.Is(err, unix.ENOENT) && !own.isUncached.Load()
-	})
+	defer unix.Close(descriptor) //nolint:errcheck // The same.
+	use(descriptor)
 }

@@ -18,7 +18,7 @@ func TestLookupsStopAtAnExistingNameAndAtASymbolicLink(t *testing.T) {
 		}
 	}
 	// A cancelled prediction has -1 after its next name, and an untouched one has all its names.
-	for path, expectedUntaken := range map[string]int64{"empty": 11, ".": -1, "link": 90, "..": 90} {
+	for path, expectedUntaken := range map[string]int64{"empty": 11, ".": -1, "link": -1, "..": 90} {
 		predicted := &prediction{series: series{Series: workingset.Series{Prefix: "frame.", DigitCount: 2}}}
 		predicted.untaken.Store(90)
 		predicted.reached.Store(10)

@@ -13,6 +13,8 @@ const ReplayThread = ^uint32(0)
 // NameReplayer knows which names the applications of a mount have found missing, and can bring such names into the kernel's cache.
 // Its methods do not block.
 type NameReplayer interface {
+	// ExpectUses takes the directories and files of a set, in the order of their first use.
+	ExpectUses(ids []uint64)
 	// ListMissingNames returns a copy of the names of directory.
 	ListMissingNames(directory uint64) []workingset.NameBlock
 	// ReplayMissingNames reports false if the mount still lacks a fragment that the lookups need.
@@ -46,11 +48,17 @@ func (plan *planner) replayMissingNames(running *replay) {
 		return
 	}
 	names := &running.names
+	var ids []uint64
 	for ; names.cursor < running.cursor; names.cursor++ {
-		if member := running.set.Accesses[names.cursor].Member; len(member.MissingNames) > 0 {
-			names.waiting = append(names.waiting, running.states[member])
+		access := running.set.Accesses[names.cursor]
+		if access.IsMember() {
+			ids = append(ids, access.Member.ID)
+		}
+		if len(access.Member.MissingNames) > 0 {
+			names.waiting = append(names.waiting, running.states[access.Member])
 		}
 	}
+	plan.nameReplayer.ExpectUses(ids)
 	names.waiting = slices.DeleteFunc(names.waiting, func(directory *replayedMember) bool {
 		return directory.isLoaded && (directory.inode == nil || plan.nameReplayer.ReplayMissingNames(directory.ID, directory.MissingNames))
 	})

@@ -11,6 +11,8 @@ import (
 // fakeNameReplayer has one missing name in each directory, and rejects the first attempt to replay it.
 type fakeNameReplayer struct{ attemptCounts map[uint64]int }
 
+func (fakeNameReplayer) ExpectUses([]uint64) {}
+
 func (fakeNameReplayer) ListMissingNames(uint64) []workingset.NameBlock {
 	return workingset.AddName(nil, workingset.Series{Prefix: "missing"}, 0)
 }

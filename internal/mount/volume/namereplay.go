@@ -5,13 +5,15 @@ import (
 	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/workingset"
 )
 
 // NameCache is a cache of missing names below a Volume, such as the kernel's. Its methods do not block.
 type NameCache interface {
-	// ListMissingNames is that of prefetch.NameReplayer.
+	// ExpectUses and ListMissingNames are those of prefetch.NameReplayer.
+	ExpectUses(ids []uint64)
 	ListMissingNames(directory uint64) []workingset.NameBlock
 	// LookUpNames looks names up in the background. directoryPath is relative to the root, and may be outdated.
 	LookUpNames(directoryPath string, names []workingset.NameBlock)
@@ -35,15 +37,29 @@ func (replayer nameReplayer) ReplayMissingNames(directory uint64, names []workin
 	if cached := replayer.source.GetCached(directory); !cached.HasData {
 		return cached.Inode != nil // The directory is too large for a listing, so each name would cost a request.
 	}
+	directoryPath, isCached := replayer.source.volume.GetCachedPath(directory)
+	if isCached {
+		replayer.LookUpNames(directoryPath, names)
+	}
+	return isCached
+}
+
+// GetCachedPath returns a path of id, relative to the root, if leases cover each of its names and inodes and none has a writer.
+// That counts as no use of them.
+func (volume *Volume) GetCachedPath(id uint64) (_ string, isCached bool) {
+	source := prefetchSource{volume}
 	var components []string
-	for id := directory; id != fragment.RootID; {
-		links := replayer.source.GetCached(id).Inode.GetLinks()
-		if len(links) == 0 || len(components) == fragment.MaxAncestorCount {
-			return false
+	for id != fragment.RootID {
+		view, _ := source.peekView(id, session.Query{})
+		if len(view.Inode.GetLinks()) == 0 || view.Inode.Writer != nil || len(components) == fragment.MaxAncestorCount {
+			return "", false
 		}
-		components, id = append(components, string(links[0].Name)), links[0].Directory
+		directory, name := view.Inode.Links[0].Directory, string(view.Inode.Links[0].Name)
+		if source.GetCachedChild(directory, name) != id {
+			return "", false
+		}
+		components, id = append(components, name), directory
 	}
 	slices.Reverse(components)
-	replayer.LookUpNames(path.Join(".", path.Join(components...)), names)
-	return true
+	return path.Join(".", path.Join(components...)), true
 }
