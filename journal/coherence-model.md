@@ -36,6 +36,8 @@ Two runs of 28 groups of 20 seeds differed in 10 groups.
 
 The first checker reported an early end of file in 10 of 200 runs. That was its own error: a call may miss an extension of its own mount until that has returned or another call has seen it.
 
+Ten mutants are caught, most by their first 30 seeds. One that keeps the padded page through an own append gave no zeros in 342 seeds without stalls, because the kernel and `Write.Finish` drop that page too. It was removed.
+
 ## What has no fix
 
 | Issue | The schedule | Why no reply prevents it |

@@ -19,10 +19,6 @@ check_mutant no-lowering-before-short-read RandomRuns/readers/idle 'zeros from s
 check_mutant ignored-lookup-trusted RandomRuns/readers/idle 'zeros from splice|visible marker|wrong size' \
   mount/coherence/size.go 'lookup.KernelSize <= lookup.ExpectedSize' 'true'
 
-check_mutant padding-kept-at-append RandomRuns/appends/idle 'zeros' \
-  mount/coherence/pages.go 'selectIf(hadPadding, DropPages|ReportPaddingDrop)' 'selectIf(hadPadding, 0)' \
-  mount/kernelcache/write.go 'mustDrop = pages.mayHaveOldPages() &&' 'mustDrop = false &&'
-
 check_mutant fill-without-write-lease RandomRuns/stores/idle 'lost data' \
   mount/kernelcache/stores.go 'if !isNeeded {' 'if true {'
 
