@@ -56,6 +56,14 @@ site pin the file's new path. A rename within a directory needs no new pin, and 
 Leaving the new file at the owner would also cost three round trips for a plain save, but five for one with `fchmod` and `chmod`, as USD makes.
 Dominance had the same flaw more slowly: two saves 5 s apart were a demand of 5 s, and moved the whole directory. It now needs work in six reports.
 
+## Farms
+A script had 48 processes on two mounts write four frames and two log lines each, nearly in step, while the first site ran `tail -f` and `ls -l`. A log of the owners' mutations showed the directory at
+the farm 0.3 to 0.4 s after the first create. The shared log no longer came with it, so its first appends crossed the WAN. A directory that two mounts of a site write therefore brings its small files.
+That gain was within the noise of 4 busy cores: the log's p95 was 0.61 s before, and 0.57 and 0.43 s after, against 0.38 s with format 3.
+
+I expected placement to be the rest too, but the later slow calls were all at the new owner. The first create after each `ls -l` recalls the reviewer's lease, for 150 ms under the kernel's directory lock,
+and a listing's pause holds all writers for 250 ms. A directory that was made at the farm's site has the same p95. Withholding that lease from a lister that returns every second was not built.
+
 ## Sealing after a takeover
 The scripts of bugs 507 and 603 required that a remote `chmod -R` leaves every file with its first site, which a takeover must not. They now require what the loans broke: each owner has its bytes.
 The first also showed a real gap. Files that take longer than a round trip stay, so a publisher's `chmod -R` and `seal` would have tied an asset for good to a site with few of its bytes.

@@ -1,6 +1,8 @@
 package protosim
 
 import (
+	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -66,6 +68,17 @@ func TestSaveByRenameMovesOnlyItsFileAndTheThirdIsLocal(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSecondMountOfAFarmPullsTheDirectoryWithItsSmallFiles(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		for index, machine := range []*mount{fixture.far, fixture.startMount(2, largeCacheBytes)} {
+			machine.runTask(func() {
+				machine.createFragment(subject{fixture.directory, fmt.Sprint("frame", index)}, syscall.S_IFREG)
+			})
+		}
+		fixture.requireMoved("after two frames", slices.Concat([]uint64{fixture.directory}, fixture.files[1:])...)
+	})
 }
 
 func TestWriteLeaseForAPageFaultPullsNothing(t *testing.T) {

@@ -65,6 +65,8 @@ type Write struct {
 type Pull struct {
 	// MovesFile is about the changed or created file.
 	MovesDirectory, MovesFile bool
+	// MovesSmallFiles is about the other files of the directory that have no extents. A farm appends to the logs among them next.
+	MovesSmallFiles bool
 	// PaidCount is the number of round trips that the site's writes in the directory have cost.
 	PaidCount int
 }
@@ -76,7 +78,7 @@ func GetStallBytes(duration time.Duration, bytesPerSecond int64) uint64 {
 
 // WriteTracker decides when the round trips that a site has paid for writes exceed the cost of moving
 // the written file or its directory. It needs no usage report, so it acts within one round trip, and it sums
-// the writes of all mounts of a site. It never moves the other files of the directory.
+// the writes of all mounts of a site. One mount never gets the other files of the directory from it.
 type WriteTracker struct {
 	directories *simplelru.LRU[uint64, *writeRecord]
 }
@@ -174,10 +176,12 @@ func (record *writeRecord) decidePull(write Write, now clock.Instant) Pull {
 	}
 	// One change of a file's attributes is seldom followed by another, so moving the file would save nothing.
 	isFileInUse := write.Kind != KindEntry && (write.Kind != KindAttributes || write.File == record.lastFile)
+	movesDirectory := write.File == 0 && record.directoryPaidCount >= directoryCost
 	return Pull{
-		MovesDirectory: write.File == 0 && record.directoryPaidCount >= directoryCost,
-		MovesFile:      isFileInUse && record.paidCount >= fileCost,
-		PaidCount:      record.paidCount,
+		MovesDirectory:  movesDirectory,
+		MovesSmallFiles: movesDirectory && isFarm,
+		MovesFile:       isFileInUse && record.paidCount >= fileCost,
+		PaidCount:       record.paidCount,
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	bytesPerEntry = 64
 	// pullWindow is the release window of a pull without a grant. It covers two saves that arrive together, each with its directory and its file.
 	pullWindow = 4
+	// maxPulledSiblingCount bounds the files that are examined for Pull.MovesSmallFiles.
+	maxPulledSiblingCount = 64
 )
 
 // getUsageDirectory returns the directory under which the use of inode is counted, or 0 for an unlinked file.
@@ -95,7 +97,7 @@ func (placer *placer) recallBeforePull(id uint64, mutation *pb.Mutation) (thaw f
 	}
 	var ids []uint64
 	for _, candidate := range placer.selectPulled(peer, write, placer.writes.PredictPull(write, placer.env.Now())) {
-		if len(placer.view.GetInode(candidate.Fragment).Slices) == 0 {
+		if len(ids) < pullWindow && len(placer.view.GetInode(candidate.Fragment).Slices) == 0 {
 			ids = append(ids, candidate.Fragment)
 		}
 	}
@@ -114,6 +116,14 @@ func (placer *placer) selectPulled(peer *peer, write placement.Write, pull place
 	}
 	if len(ids) == 0 || write.Directory == fragment.RootID {
 		return nil
+	}
+	if pull.MovesSmallFiles {
+		for _, entry := range placer.view.ListChildren(write.Directory, nil, maxPulledSiblingCount) {
+			isSibling := !fragment.IsDirectory(entry.Child) && entry.Child != write.File
+			if inode := placer.view.GetInode(entry.Child); isSibling && len(inode.GetSlices()) == 0 && placer.mayTakeOver(inode, peer) {
+				ids = append(ids, entry.Child)
+			}
+		}
 	}
 	budget := placement.GetStallBytes(time.Duration(pull.PaidCount)*peer.roundTripTime, placer.config.GetSendRate(peer.site))
 	reason := fmt.Sprintf("the site's changes in its directory had cost %d round trips", pull.PaidCount)
