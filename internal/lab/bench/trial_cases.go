@@ -33,6 +33,7 @@ var regressionCases = []regressionCase{
 	{"streams", bothInterfaces, (*trial).runStreams},
 	{"frames", bothInterfaces, (*trial).runFrames},
 	{"moves", bothInterfaces, (*trial).runMoves},
+	{"tree-commands", mountOnly, (*trial).runTreeCommands},
 	{"tools", mountOnly, (*trial).runTools},
 	{"mappings", mountOnly, (*trial).runMappings},
 	{"failover", bothInterfaces, (*trial).runFailover},

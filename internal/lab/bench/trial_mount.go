@@ -50,6 +50,23 @@ func (t *trial) runTools() error {
 	return errors.Join(t.verifyTree(t.owner[1], path.Join(t.root, "copied"), files), checkRemoved(t.getMountPath(t.owner[1], "extracted")))
 }
 
+// runTreeCommands changes and removes a tree from the site that does not own it.
+func (t *trial) runTreeCommands() error {
+	if _, err := t.writeTree(path.Join(t.root, "tree"), movedSmallLayout); err != nil {
+		return err
+	}
+	for _, arguments := range [][]string{{"chmod", "-R", "g+w"}, {"rm", "-r"}} {
+		err := t.measureCall(arguments[0], func() error {
+			_, err := t.Program.RunCommand(t.ctx, append(arguments, t.getMountPath(t.remote[0], "tree"))...)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return checkRemoved(t.getMountPath(t.owner[1], "tree"))
+}
+
 // runMappings reads many files through mmap, and stores into a small and a large shared mapping.
 func (t *trial) runMappings() error {
 	files, err := t.writeTree(path.Join(t.root, "reads"), mappedSmallLayout)

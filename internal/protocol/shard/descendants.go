@@ -14,6 +14,8 @@ import (
 const (
 	maxDescendantCount = 4096
 	maxDescendantBytes = 512 << 10
+	// maxNarrowDirectoryCount is the number of requests that a walk has in flight.
+	maxNarrowDirectoryCount = 256
 	// maxInspectedEntryCount is the longest listing in the reply to an Inspect.
 	maxInspectedEntryCount = 2048
 )
@@ -28,20 +30,31 @@ func (inspector *inspector) isListable(inode *pb.Inode) bool {
 		state.FindReadConflict(inspector.view.GetIntents(inode.Id), &pb.Read{List: true}) == nil
 }
 
-// findDescendants returns fragments of this site below the listed directories of level, breadth first.
+// findDescendants returns fragments of this site below the listed directories of level, breadth first. If they do not all fit,
+// it omits the levels from the first wide one on. The sender would need a request for each of its directories, and now
+// needs one for each of their parents, which brings whole subtrees.
 func (inspector *inspector) findDescendants(inspect *pb.Inspect, level []*pb.Grant) (descendants []*pb.Grant) {
-	byteCount := 0
+	byteCount, narrowLength := 0, maxDescendantCount
 	for _, grant := range level {
 		byteCount += grant.SizeVT()
 	}
-	for len(level) > 0 && byteCount < maxDescendantBytes {
+	for len(level) > 0 && byteCount < maxDescendantBytes && len(descendants) < maxDescendantCount {
 		level = inspector.inspectChildren(inspect, level, maxDescendantCount-len(descendants))
+		levelStart, directoryCount := len(descendants), 0
 		for _, grant := range level {
-			if byteCount += grant.SizeVT(); byteCount >= maxDescendantBytes {
-				break
+			if byteCount += grant.SizeVT(); byteCount < maxDescendantBytes {
+				descendants = append(descendants, grant)
 			}
-			descendants = append(descendants, grant)
+			if fragment.IsDirectory(grant.Inode.Id) {
+				directoryCount++
+			}
 		}
+		if directoryCount > maxNarrowDirectoryCount {
+			narrowLength = min(narrowLength, levelStart)
+		}
+	}
+	if len(level) > 0 {
+		return descendants[:min(narrowLength, len(descendants))]
 	}
 	return descendants
 }

@@ -14,6 +14,7 @@ import (
 const (
 	// One Stage request covers about this much, so that releases start while later files are copied.
 	maxStageBytes = 64 << 20
+	minStageMoves = 16
 	maxStageMoves = 512
 	// A Stage request lasts for several round trips, so those to one peer cover stagedRoundTrips of its link.
 	stagedRoundTrips    = 6
@@ -287,7 +288,9 @@ func makeClaims(file, fence uint64, extents []*pb.Extent) []*pb.ExtentClaim {
 func (handoffs *handoffManager) stageBatch(channel *channel, queue *[]*move) {
 	var batch []*move
 	var claims []*pb.ExtentClaim
-	for byteCount := 0; len(*queue) > 0 && len(batch) < maxStageMoves && byteCount < maxStageBytes; {
+	// The files of a request are ready together. More than a release takes would then wait for round trips in which the link is idle.
+	maxCopiedCount, copiedCount := max(channel.getBacklog()/releaseWindowDivisor, minStageMoves), 0
+	for byteCount := 0; len(*queue) > 0 && len(batch) < maxStageMoves && copiedCount < maxCopiedCount && byteCount < maxStageBytes; {
 		attempt := (*queue)[0]
 		*queue = (*queue)[1:]
 		inode := handoffs.view.GetInode(attempt.candidate.Fragment)
@@ -326,6 +329,7 @@ func (handoffs *handoffManager) stageBatch(channel *channel, queue *[]*move) {
 		for _, extent := range attempt.candidate.Staged {
 			byteCount += int(extent.Length)
 		}
+		copiedCount += min(len(attempt.candidate.Staged), 1)
 		batch, claims = append(batch, attempt), append(claims, makeClaims(inode.Id, 0, attempt.candidate.Staged)...)
 	}
 	defer func() { handoffs.status.MovesStaging -= len(batch) }()
