@@ -19,7 +19,7 @@ import (
 
 const (
 	// maxTreeTaskCount bounds the goroutines of a ChangeTree. Each has at most one request in flight.
-	maxTreeTaskCount = 4096
+	maxTreeTaskCount = 1 << 14
 	// maxInspectedCount bounds the fragments of its Inspect requests in flight, each of which counts as at least minInspectWeight.
 	maxInspectedCount = 1 << 15
 	minInspectWeight  = 64
@@ -113,6 +113,16 @@ func (volume *Volume) ChangeTree(ctx context.Context, top uint64, name Name, cha
 type taskGroup struct {
 	tasks     sync.WaitGroup
 	hasFailed atomic.Bool
+	// last has not been started.
+	last func() (isComplete bool)
+}
+
+// queueTask is startTask that leaves the group's last task to waitForTasks, so that a chain of single tasks needs one goroutine.
+func (changer *treeChanger) queueTask(group *taskGroup, task func() (isComplete bool)) {
+	if group.last != nil {
+		changer.startTask(group, group.last)
+	}
+	group.last = task
 }
 
 // startTask runs task on a new goroutine or, at the limit, on the caller's.
@@ -133,8 +143,9 @@ func (changer *treeChanger) startTask(group *taskGroup, task func() (isComplete 
 }
 
 func (group *taskGroup) waitForTasks() (isComplete bool) {
+	isComplete = group.last == nil || group.last()
 	group.tasks.Wait()
-	return !group.hasFailed.Load()
+	return isComplete && !group.hasFailed.Load()
 }
 
 // inspectFragments returns a grant for the first of ids, and for others of its owner. It fails with ESTALE if that is deleted.
@@ -159,17 +170,17 @@ func (changer *treeChanger) visitEntries(parent *treeEntry, entries []*treeEntry
 		case fragment.IsSealed(entry.Inode.Id):
 			group.hasFailed.Store(!changer.recordFailure(TreeFailure{Path: entry.path, Err: syscall.EROFS}))
 		case fragment.IsDirectory(entry.Inode.Id):
-			changer.startTask(&group, func() bool { return changer.visitDirectory(entry) })
+			changer.queueTask(&group, func() bool { return changer.visitDirectory(entry) })
 		case isLink && changer.Mode != nil:
 			changer.addProgress([]*treeEntry{entry}, true)
 		case changer.isRemoval() && !hasSameOwner(parent, entry):
-			changer.startTask(&group, func() bool { return changer.mutateEntry(entry) })
+			changer.queueTask(&group, func() bool { return changer.mutateEntry(entry) })
 		default:
 			filesByOwner[entry.OwnerSite] = append(filesByOwner[entry.OwnerSite], entry)
 		}
 	}
 	for _, files := range filesByOwner {
-		changer.startTask(&group, func() bool { return changer.changeEntries(files) })
+		changer.queueTask(&group, func() bool { return changer.changeEntries(files) })
 	}
 	return group.waitForTasks()
 }
@@ -238,7 +249,7 @@ func (changer *treeChanger) visitChildren(directory *treeEntry, access permissio
 			continue
 		}
 		for part := range slices.Chunk(entries, fragment.MaxBatchedChangeCount) {
-			changer.startTask(&group, func() bool { return changer.inspectChildren(directory, part) })
+			changer.queueTask(&group, func() bool { return changer.inspectChildren(directory, part) })
 		}
 	}
 	return group.waitForTasks()
@@ -249,8 +260,12 @@ func (changer *treeChanger) inspectChildren(directory *treeEntry, remaining []*p
 	var group taskGroup
 	visitFound := func(grants []*pb.Grant) {
 		var found []*treeEntry
-		if found, remaining = matchGrants(directory, remaining, grants); len(found) > 0 {
-			changer.startTask(&group, func() bool { return changer.visitEntries(directory, found) })
+		found, remaining = matchGrants(directory, remaining, grants)
+		visit := func() bool { return changer.visitEntries(directory, found) }
+		if len(remaining) == 0 {
+			changer.queueTask(&group, visit)
+		} else if len(found) > 0 {
+			changer.startTask(&group, visit)
 		}
 	}
 	known, _ := changer.descendants.takeGrants(listChildren(remaining))
