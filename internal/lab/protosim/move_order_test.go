@@ -4,9 +4,11 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -102,5 +104,33 @@ func TestRefusedCommandsDoNotDelayAcceptedMove(t *testing.T) {
 		})
 		heal()
 		sim.waitUntil("the accepted move has ended", time.Minute, func() bool { return sim.findOwner(started.sourceFile) == 2 })
+	})
+}
+
+// The source learns of the lack of space only from the copy, after it has accepted the move.
+func TestAcceptedMoveRecordsLackOfSpace(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		fixture.getSite(2).stageError = syscall.ENOSPC
+		fixture.orderMove(2)
+		fixture.runFor(time.Minute)
+		if fixture.requirePlacement(fixture.files[0], "lacks space"); fixture.counts["failed staging"] != 1 {
+			fixture.reportViolation("%d copies have failed, expected no repetition", fixture.counts["failed staging"])
+		}
+		fixture.getSite(2).stageError = nil
+		fixture.orderMove(2)
+		fixture.runFor(5 * time.Second)
+		fixture.requireOwner(2, "after a second command")
+	})
+}
+
+func TestMoveOfOneShardTakesAtMostSixteenBatches(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 2, shardCount: 16, oneWayDelay: longOneWayDelay})
+		mover := sim.startMount(1, largeCacheBytes)
+		files := mover.createFiles(subject{fragment.RootID, "a"}, 1000)
+		// The first release has no grant, the directories need pins, and the command's last request confirms them.
+		if duration := mover.measureTask(func() { mover.moveFragments(2, files...) }); duration > 24*longRoundTrip {
+			sim.reportViolation("the move of %d files took %v", len(files), duration)
+		}
 	})
 }
