@@ -25,7 +25,10 @@ Lack of space, lost bytes and a removed destination end an order at once, becaus
 destination's disks busy (`move-space.md`). A lock or a writer ends it after an hour in which the destination has answered. Without a limit, a file
 would leave days after the command, when its user's program ends. The row keeps the cause for `where`.
 
-## Mistake
+## Mistakes
+Orders respect the backoff of failed copies, and each command in a cut doubled that, up to 30 minutes. One seed in 40 left an order
+unfinished for 10 minutes. A command now clears the backoff (`TestRepeatedCommandsInACutDoNotDelayTheMove`).
+
 The first version stored orders for sealed roots, which never move. The seeded simulation's new check, that no order remains in an idle cluster, found that.
 
 ## Tests

@@ -58,6 +58,19 @@ func TestAcceptedMoveSurvivesCutAndRestart(t *testing.T) {
 	}
 }
 
+func TestRepeatedCommandsInACutDoNotDelayTheMove(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		heal := fixture.network.cutSite(2)
+		for range 10 {
+			fixture.runFor(5 * time.Second)
+			fixture.orderMove(2)
+		}
+		heal()
+		fixture.runFor(5 * time.Second)
+		fixture.requireOwner(2, "after the heal")
+	})
+}
+
 func TestLaterCommandReplacesAcceptedMove(t *testing.T) {
 	for _, waits := range []bool{false, true} {
 		runPlacementScenario(t, func(fixture *placementFixture) {
@@ -117,7 +130,7 @@ func TestAcceptedMoveRecordsLackOfSpace(t *testing.T) {
 			fixture.reportViolation("%d copies have failed, expected no repetition", fixture.counts["failed staging"])
 		}
 		fixture.getSite(2).stageError = nil
-		fixture.orderMove(2)
+		fixture.owner.runTask(func() { fixture.owner.requestMove(fixture.files, 2, false) })
 		fixture.runFor(5 * time.Second)
 		fixture.requireOwner(2, "after a second command")
 	})

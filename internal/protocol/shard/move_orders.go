@@ -36,6 +36,9 @@ type orderSchedule struct {
 
 // replaceOrders stores an order for each owned fragment of command, or else deletes those that command overrides.
 func (handoffs *handoffManager) replaceOrders(command *pb.Move, isDurable bool) {
+	for _, id := range command.Fragments {
+		handoffs.backoff.clearMoveFailure(id) // Each command that fails in a cut would otherwise double the wait of the order.
+	}
 	change := &pb.SetMoveOrders{Fragments: slices.DeleteFunc(slices.Clone(command.Fragments), fragment.IsSealed)}
 	if isDurable {
 		change.Order = &pb.MoveOrder{DestinationSite: command.DestinationSite, TimeNs: handoffs.env.GetWallTime()}
