@@ -120,7 +120,10 @@ func (l Launcher) RunMoves(ctx context.Context, options MovesOptions) (*MovesRep
 		}
 		err := launcher.runScenario(ctx, topology, func(e *environment) error {
 			result, err := e.measureMoveCase(ctx, c, options)
-			report.addResult(c, result, options.Link)
+			if err == nil {
+				report.addResult(c, result, options.Link)
+				e.reportProgress("%s: %s", c.name, report.Requirements[len(report.Requirements)-1].Measured)
+			}
 			return err
 		})
 		if err != nil {
