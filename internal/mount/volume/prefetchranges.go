@@ -92,19 +92,21 @@ func (source prefetchSource) loadExcerpt(ctx context.Context, load prefetch.Rang
 func listSpans(fileSlices []*pb.Slice, ranges []prefetch.Range) (spans []*pb.ExtentExcerpt) {
 	var clipped []*pb.Slice
 	for _, part := range ranges {
-		clipped = append(clipped, fragment.ClipSlices(fileSlices, part.Start, part.End)...)
+		for _, slice := range fragment.ClipSlices(fileSlices, part.Start, part.End) {
+			if extentrpc.ValidateByteRange(slice.Extent, slice.ExtentOffset, int64(slice.Length)) != nil {
+				continue
+			}
+			for start, end := slice.ExtentOffset, slice.ExtentOffset+slice.Length; start < end; {
+				length := min(end-start, block.ExcerptSpan-start%block.ExcerptSpan)
+				clipped, start = append(clipped, &pb.Slice{Extent: slice.Extent, ExtentOffset: start, Length: length}), start+length
+			}
+		}
 	}
-	clipped = slices.DeleteFunc(clipped, func(slice *pb.Slice) bool {
-		return extentrpc.ValidateByteRange(slice.Extent, slice.ExtentOffset, int64(slice.Length)) != nil
-	})
 	slices.SortFunc(clipped, func(a, b *pb.Slice) int {
 		return cmp.Or(cmp.Compare(a.Extent.Mount, b.Extent.Mount), cmp.Compare(a.Extent.Sequence, b.Extent.Sequence), cmp.Compare(a.ExtentOffset, b.ExtentOffset))
 	})
 	for _, slice := range clipped {
-		for start, end := slice.ExtentOffset, slice.ExtentOffset+slice.Length; start < end; {
-			spanEnd := min(end, (start/block.ExcerptSpan+1)*block.ExcerptSpan)
-			spans, start = appendSpanRange(spans, slice.Extent, start, spanEnd), spanEnd
-		}
+		spans = appendSpanRange(spans, slice.Extent, slice.ExtentOffset, slice.ExtentOffset+slice.Length)
 	}
 	return spans
 }
@@ -114,7 +116,7 @@ func appendSpanRange(spans []*pb.ExtentExcerpt, extent *pb.Extent, start, end ui
 	if len(spans) > 0 {
 		last := spans[len(spans)-1]
 		lastEnd := &last.Bounds[len(last.Bounds)-1]
-		switch isSameSpan := block.IsSameCopy(last.Source, extent) && last.Bounds[0]/block.ExcerptSpan == start/block.ExcerptSpan && last.Bounds[0] <= start; {
+		switch isSameSpan := block.IsSameCopy(last.Source, extent) && last.Bounds[0]/block.ExcerptSpan == start/block.ExcerptSpan; {
 		case isSameSpan && start < *lastEnd+minExcerptGap:
 			*lastEnd = max(*lastEnd, end)
 			return spans

@@ -1,0 +1,33 @@
+# A player beside a bulk reader, and a farm's launch
+
+Single runs on four cores of a shared machine, at 150 ms and 1 Gbit/s.
+
+## Playback
+`bench playback --duration 5s` plays frames of 3 MB, which take 58% of the link. Beside another machine's bulk read, 6 of 120 numbered frames
+were late, and 43 of a movie. Each bulk thread had 8 MiB of read-ahead in the demand class, which is 55 MB/s ahead of everybody's prefetching.
+
+| Option | Verdict |
+|---|---|
+| Equal shares per machine | Half of the link is too little for this stream. |
+| Raise the streams that pause | A starved player never pauses, and so looks like a bulk reader. Its read-ahead would also delay interactive reads. |
+| Lower a mount that has read six round trips of the link without a pause | Chosen: no late frame in either form. A player's buffer is smaller than that. |
+
+A lowered mount shares its class with other machines' unlikely guesses, and makes none of its own while its read-ahead fills the link.
+The start of numbered frames beside a bulk read still takes 5 s instead of 1.4 s. The probable cause is that the frames after the next few are unlikely guesses at first.
+
+With a paused node, numbered frames started after 3.0 s instead of 1.3 s. Read-ahead waited 5 s for a silent node, and filled its window with those requests.
+It now suspects a node as early as a read does: 2.6 s instead of 1.45 s. The rest was not traced; the election of that node's shards is in it.
+
+## Launch
+All clients asked one node for an extent. `bench launch`, with 8 nodes:
+
+| | Busiest node's bytes to the mean | Node CPU seconds per client: cold, site-cached |
+|---|---|---|
+| One node per extent, 24 clients | 1.38, 1.41 | 0.52, 0.33 |
+| Each further 12 reads of a MiB go to another node, 32 clients | 1.18, 1.18 | 0.52, 0.36 |
+
+Choosing among an extent's three nodes by the client's ID was rejected: three of 40 nodes are too few, and each would fetch the extent over the WAN.
+A hint in the reply would come too late, because read-ahead asks for a whole extent at once. So the node redirects, which costs one round trip on the LAN.
+
+The target of 0.2 CPU seconds per client is missed. In a profile of the site-cached launch, 37% is encrypting and writing to sockets, 18% the
+shards' replies, of which more than half is copying small files into messages, and 14% reading and verifying extents.
