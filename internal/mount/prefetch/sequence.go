@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 const (
@@ -103,6 +104,10 @@ func (plan *planner) planSequences() {
 
 // requestMember reports whether nothing remains to be requested of member now.
 func (plan *planner) requestMember(member *file, probability float64) bool {
+	// A member that has become likely may be waiting behind other machines' transfers. The site joins a second request to the first, and raises its class.
+	if member.unlikelyCount > 0 && !member.isPromoted && getClass(probability) == pb.Class_CLASS_PREFETCH {
+		member.fetchedEnd, member.isPromoted = 0, true
+	}
 	for cost := plan.getFileCost(member); cost > 0; cost = plan.getFileCost(member) {
 		budget := plan.selectAccount(member.site, member.parent.isAbsent)
 		if budget == nil || budget.getScore(probability, cost) == 0 || !plan.requestFile(member, probability, fragment.MaxInlineLength, false) {

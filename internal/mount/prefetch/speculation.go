@@ -288,6 +288,10 @@ func (plan *planner) requestRange(target *file, part Range, budget *account, pro
 	byteCount := int64(part.End - part.Start)
 	added := &request{file: target.inode, ranges: []Range{part}, isForMount: isForMount, budget: budget, class: getClass(probability)}
 	plan.loadRanges(added, byteCount, target.chargeRequest(budget, added.class, byteCount))
+	if added.class == pb.Class_CLASS_SPECULATIVE {
+		target.unlikelyCount++
+		added.callbacks = append(added.callbacks, func(float64) { target.unlikelyCount-- })
+	}
 }
 
 // observeClose records how far a large file was read from its start.

@@ -74,6 +74,9 @@ type file struct {
 	// hasContent states that the mount has had the inline content. Extents are requested up to fetchedEnd.
 	hasContent bool
 	fetchedEnd uint64
+	// unlikelyCount is the number of its ranges in flight in CLASS_SPECULATIVE. isPromoted states that they were requested again.
+	unlikelyCount int
+	isPromoted    bool
 	// window is what the latest stall of a sequential reader has requested.
 	window   uint64
 	isOpened bool

@@ -46,10 +46,10 @@ type failoverCall struct {
 	startTime time.Time
 }
 
-// isAwaited reports whether an application waits for the call, or is about to. A silent node must not hold up its read-ahead either.
+// isAwaited reports whether an application waits for the call, or may be about to. A silent node must not hold up its prefetching either.
 func (call failoverCall) isAwaited() bool {
 	read := call.read
-	return !extentrpc.IsBackground(read.Class) || call.mayCrossWAN && !read.IsExplicit && (read.Class == pb.Class_CLASS_PREFETCH || read.IsLikely)
+	return !extentrpc.IsBackground(read.Class) || call.mayCrossWAN && !read.IsExplicit && read.Class != pb.Class_CLASS_MIGRATION
 }
 
 func (call failoverCall) getPingTimeout() time.Duration {
