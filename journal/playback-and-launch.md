@@ -13,10 +13,12 @@ were late, and 43 of a movie. Each bulk thread had 8 MiB of read-ahead in the de
 | Lower a mount that has read six round trips of the link without a pause | Chosen: no late frame in either form. A player's buffer is smaller than that. |
 
 A lowered mount shares its class with other machines' unlikely guesses, and makes none of its own while its read-ahead fills the link.
-The start of numbered frames beside a bulk read still takes 5 s instead of 1.4 s. The probable cause is that the frames after the next few are unlikely guesses at first.
 
-With a paused node, numbered frames started after 3.0 s instead of 1.3 s. Read-ahead waited 5 s for a silent node, and filled its window with those requests.
-It now suspects a node as early as a read does: 2.6 s instead of 1.45 s. The rest was not traced; the election of that node's shards is in it.
+The start of numbered frames beside a bulk read then still took 5 s instead of 1.3 s. The trace showed that the frames after the next few had been requested as unlikely
+guesses, and stayed in that class until the player waited for each. A frame that becomes likely is now requested again, which raises its class: 2.9 and 2.4 s.
+
+With a paused node, numbered frames started after 3.0 s instead of 1.3 s. Prefetching waited 5 s for a silent node, and filled its window with those requests.
+Suspecting it as early as a read does gave 2.7 and 5.0 s for likely requests alone, and 1.7 and 3.2 s for all of them together with the promotion. The slower run pauses another node, and was not traced.
 
 ## Launch
 All clients asked one node for an extent. `bench launch`, with 8 nodes:
