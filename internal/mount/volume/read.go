@@ -54,6 +54,9 @@ func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, 
 		if stream != nil {
 			result.ahead = volume.prefetcher.PlanReadAhead(stream, result.view.Inode, offset, result.length)
 			volume.blocks.ReadAhead(file, fragment.ClipSlices(result.view.Inode.Slices, result.ahead.Memory.Start, result.ahead.Memory.End), result.ahead.IsLong)
+			if result.ahead.Site.End != 0 {
+				volume.refreshLinks(file)
+			}
 		}
 		start := clock.Now()
 		isMiss, err := volume.blocks.Read(ctx, file, read.stored, output, offset, vector)

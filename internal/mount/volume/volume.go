@@ -117,6 +117,8 @@ type Volume struct {
 
 	dirtyBytes         atomic.Int64
 	lastExtentSequence atomic.Uint64
+	// nextLinkRefresh is the clock.Instant from which refreshLinks sends another request.
+	nextLinkRefresh atomic.Int64
 	refresh            refreshSchedule
 }
 

@@ -103,6 +103,9 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 	case *pb.Message_WorkingSet:
 		return leader.serveWorkingSet(request, body.WorkingSet)
 	case *pb.Message_Inspect:
+		if body.Inspect.GetListsLinks() {
+			return leader.peers.listLinkEstimates()
+		}
 		if request.Fragment == 0 && body.Inspect.GetDescent() != pb.Descent_DESCENT_NONE {
 			return &pb.Reply{Grants: leader.inspector.inspectFragments(request, nil)}
 		}

@@ -161,6 +161,14 @@ func (peers *peerSet) addLinkEstimate(reply *pb.Reply, site uint32) *pb.Reply {
 	return reply
 }
 
+func (peers *peerSet) listLinkEstimates() *pb.Reply {
+	reply := new(pb.Reply)
+	for _, peer := range peers.all {
+		peers.addLinkEstimate(reply, peer.site)
+	}
+	return reply
+}
+
 // loadRemovals follows each applied pb.Recover, and reports whether that has removed a site.
 func (peers *peerSet) loadRemovals() (hasRemoved bool) {
 	previous := peers.removedSites

@@ -4062,7 +4062,9 @@ type Inspect struct {
 	ListsAllLocks bool `protobuf:"varint,112,opt,name=lists_all_locks,json=listsAllLocks,proto3" json:"lists_all_locks,omitempty"`
 	// descent also asks for the entries of the directories and for Reply.descendants, as far as the owner's site can tell
 	// them at once. Without Message.fragment, the receiver answers for itself, with entries but no descendants.
-	Descent       Descent `protobuf:"varint,120,opt,name=descent,proto3,enum=roamfs.Descent" json:"descent,omitempty"`
+	Descent Descent `protobuf:"varint,120,opt,name=descent,proto3,enum=roamfs.Descent" json:"descent,omitempty"`
+	// lists_links asks the receiver itself for nothing but Reply.link_estimates.
+	ListsLinks    bool `protobuf:"varint,121,opt,name=lists_links,json=listsLinks,proto3" json:"lists_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4158,6 +4160,13 @@ func (x *Inspect) GetDescent() Descent {
 		return x.Descent
 	}
 	return Descent_DESCENT_NONE
+}
+
+func (x *Inspect) GetListsLinks() bool {
+	if x != nil {
+		return x.ListsLinks
+	}
+	return false
 }
 
 // Move hands those fragments that the owner of Message.fragment owns to destination_site.
@@ -5867,7 +5876,7 @@ const file_message_proto_rawDesc = "" +
 	"\x0eFindReferences\x12\x18\n" +
 	"\aorphans\x18\x01 \x03(\x06R\aorphans\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12#\n" +
-	"\rlists_writers\x18\x03 \x01(\bR\flistsWriters\"\x84\x03\n" +
+	"\rlists_writers\x18\x03 \x01(\bR\flistsWriters\"\xa5\x03\n" +
 	"\aInspect\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12-\n" +
 	"\vtested_lock\x18\x02 \x01(\v2\f.roamfs.LockR\n" +
@@ -5880,7 +5889,9 @@ const file_message_proto_rawDesc = "" +
 	"\vsums_slices\x18\x82\x01 \x01(\bR\n" +
 	"sumsSlices\x12&\n" +
 	"\x0flists_all_locks\x18p \x01(\bR\rlistsAllLocks\x12)\n" +
-	"\adescent\x18x \x01(\x0e2\x0f.roamfs.DescentR\adescent\"\xa3\x01\n" +
+	"\adescent\x18x \x01(\x0e2\x0f.roamfs.DescentR\adescent\x12\x1f\n" +
+	"\vlists_links\x18y \x01(\bR\n" +
+	"listsLinks\"\xa3\x01\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +

@@ -1409,6 +1409,7 @@ func (m *Inspect) CloneVT() *Inspect {
 	r.SumsSlices = m.SumsSlices
 	r.ListsAllLocks = m.ListsAllLocks
 	r.Descent = m.Descent
+	r.ListsLinks = m.ListsLinks
 	if rhs := m.Fragments; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -6070,6 +6071,18 @@ func (m *Inspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.ListsLinks {
+		i--
+		if m.ListsLinks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Descent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Descent))
 		i--
@@ -9158,6 +9171,9 @@ func (m *Inspect) SizeVT() (n int) {
 	}
 	if m.Descent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Descent))
+	}
+	if m.ListsLinks {
+		n += 3
 	}
 	if m.SumsSlices {
 		n += 3
@@ -18571,6 +18587,26 @@ func (m *Inspect) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsLinks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsLinks = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SumsSlices", wireType)
@@ -30257,6 +30293,26 @@ func (m *Inspect) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsLinks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsLinks = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SumsSlices", wireType)
