@@ -112,3 +112,6 @@ site has pinned each directory above it, at one round trip each, while a new bat
 
 The destination waits up to 50 ms for its own shards to confirm pins that exist, so that they do not halve the next batch. Moving 200,000 files
 took 19.9 to 24.4 s before and 19.5 to 20.3 s after, in three alternating runs on 6 cores.
+
+## The peak
+The window no longer shrinks with the backlog below a sixteenth of its peak; see `move-speed.md`.

@@ -25,6 +25,11 @@ A mount patches its own caches for its mutations, and the owners do not recall i
 for 512 entries at once, including the kernel's dentries and buffered creates. The command instead runs on a second `Volume` on the same
 connection. Its own mount is then just another lease holder, and no new case exists. This also keeps the command out of the mount's placement statistics.
 
+## Goroutines
+Each step of a directory had its own goroutine, and above 4,096 a task ran on its caller's. A tree of 4,400 directories reached that limit, and
+then waited for one round trip after another. With one goroutine for a chain of single tasks and a limit of 16,384, `chmod-tree` at a quarter of its
+size took 1.9 s instead of 3.5 s on three cores.
+
 ## Order
 Most of coreutils' order is invisible, so directories are processed concurrently. Three parts decide results, and are kept: `chmod` changes a directory
 before it reads it, `chown` skips one that it cannot read, and `rm` does not report the ancestors of a failure. `chmod` waits for a directory's
