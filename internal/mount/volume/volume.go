@@ -119,7 +119,7 @@ type Volume struct {
 	lastExtentSequence atomic.Uint64
 	// nextLinkRefresh is the clock.Instant from which refreshLinks sends another request.
 	nextLinkRefresh atomic.Int64
-	refresh            refreshSchedule
+	refresh         refreshSchedule
 }
 
 // New returns a Volume with a new mount ID. It sends nothing until its first use.
