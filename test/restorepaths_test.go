@@ -86,3 +86,26 @@ func TestRestoreOfSinglePathsNeedsOnlyALocalCopy(t *testing.T) {
 		t.Errorf("the directory has %v and the error %v, expected 4 names", entries, err)
 	}
 }
+
+func TestRestoreOverwritesNeitherThroughLinksNorByEqualTimes(t *testing.T) {
+	cluster := harness.StartCluster(t, buildTopology(1, 1))
+	root := cluster.GetPath("vancouver-1")
+	work, snapshot := root+"/work", root+"/snapshot"
+	harness.RequireNoError(t, errors.Join(os.MkdirAll(work+"/v1", 0o755), os.Mkdir(work+"/v2", 0o755), os.Mkdir(work+"/published", 0o755), os.Symlink("v1", work+"/latest")))
+	for name, content := range map[string]string{"v1/a": "first", "v1/b": "other", "v2/a": "newer", "published/a": "draft"} {
+		harness.RequireNoError(t, errors.Join(saveFile(work+"/"+name, []byte(content)), os.Chtimes(work+"/"+name, time.Unix(1, 0), time.Unix(1, 0))))
+	}
+	cluster.RunCommand("chmod", "-R", "o-r", work+"/v1") // Its files get one change time.
+	cluster.RunCommand("seal", work, "--as", snapshot)
+	harness.RequireNoError(t, errors.Join(os.Remove(work+"/latest"), os.Symlink("v2", work+"/latest")))
+
+	requireCommandFailure(t, "is a symbolic link", "restore", snapshot+"/v1", work+"/latest", "--overwrite")
+	requireCommandFailure(t, "no such file", "restore", snapshot+"/v1/a", work+"/absent/")
+	requireRestored(t, cluster, work, []string{"latest"}, snapshot+"/latest", work+"/latest", "--overwrite")
+	requireRestored(t, cluster, work, []string{"v1/b"}, snapshot+"/v1/a", work+"/v1/b", "--overwrite")
+	harness.RequireNoError(t, errors.Join(harness.CheckContent(work+"/v2/a", []byte("newer")), harness.CheckContent(work+"/latest/b", []byte("first"))))
+
+	harness.RequireNoError(t, saveFile(work+"/published/a", []byte("final")))
+	cluster.RunCommand("seal", work+"/published")
+	requireCommandFailure(t, "is in a sealed tree", "restore", snapshot, work, "--overwrite")
+}

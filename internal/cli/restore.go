@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/control"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 const (
@@ -28,7 +29,7 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Bring back files and directories from a snapshot",
 		Long: `Give the directory PATH each file and directory below SNAPSHOT_PATH whose name it lacks, and print those paths.
 SNAPSHOT_PATH is a snapshot, or any directory or file in one. If PATH is absent, it becomes a writable copy.
-Both are in one mount. A site with a copy of the snapshot does not need its owner.
+Both are in one mount, and a symbolic link in a snapshot is restored as a link. A site with a copy of the snapshot does not need its owner.
 
 Without --overwrite nothing that exists is changed, except that a file which is as in the snapshot gets its missing
 hard links back. With it, each file that differs from the snapshot is replaced too. An existing directory is never
@@ -62,20 +63,25 @@ type restoration struct {
 }
 
 func (run *restoration) restorePath(sourcePath, targetPath string) (err error) {
-	sourcePath = resolveLinkToDirectory(sourcePath)
+	sourcePath = resolveLinkToSnapshot(sourcePath)
 	source, err := os.Lstat(sourcePath)
 	if err != nil {
 		return err
 	}
-	target, err := os.OpenFile(targetPath, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	// As in any call, a final slash follows a symbolic link. Without it, a link such as "latest" is the name to restore.
+	target, err := os.Lstat(targetPath)
+	isAbsent := errors.Is(err, os.ErrNotExist) && targetPath != ""
 	switch {
-	case err == nil && source.IsDir():
-		defer target.Close()
-		err = run.mergeDirectory(sourcePath, target)
-	case err == nil:
-		defer target.Close()
+	case isAbsent && (source.IsDir() || !strings.HasSuffix(targetPath, "/")):
+		err = run.restoreName(sourcePath, source, targetPath)
+	case err != nil:
+	case source.IsDir() && run.overwrites && target.Mode()&os.ModeSymlink != 0:
+		err = fmt.Errorf("%q is a symbolic link; add a slash to overwrite the files of its target: %w", targetPath, unix.ELOOP)
+	case source.IsDir():
+		err = run.mergeDirectory(sourcePath, targetPath)
+	case target.IsDir():
 		err = run.restoreName(sourcePath, source, targetPath+"/"+source.Name())
-	case errors.Is(err, os.ErrNotExist) && targetPath != "", errors.Is(err, unix.ENOTDIR) && !source.IsDir():
+	default:
 		err = run.restoreName(sourcePath, source, targetPath)
 	}
 	if err != nil {
@@ -83,20 +89,27 @@ func (run *restoration) restorePath(sourcePath, targetPath string) (err error) {
 	}
 	fmt.Fprintf(run.command.ErrOrStderr(), "Restored %s.\n", english.Plural(run.restoredCount, "name", ""))
 	if len(run.plan.blockedPaths) > 0 {
-		return fmt.Errorf("%q is a directory, which the snapshot's file does not replace: %w", run.plan.blockedPaths, unix.EISDIR)
+		return fmt.Errorf("%q was not restored, because it is a directory where the snapshot has a file, or is in a sealed tree", run.plan.blockedPaths)
 	}
 	return nil
 }
 
-// resolveLinkToDirectory follows a link such as "latest". Any other link is restored as a link.
-func resolveLinkToDirectory(path string) string {
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
+// resolveLinkToSnapshot follows an ordinary link to a directory, such as "latest" beside the snapshots. A link inside a
+// snapshot is restored as a link.
+func resolveLinkToSnapshot(path string) string {
+	var link, target unix.Stat_t
+	if unix.Lstat(path, &link) == nil && !fragment.IsSealed(link.Ino) && unix.Stat(path, &target) == nil && target.Mode&unix.S_IFMT == unix.S_IFDIR {
 		return path + "/."
 	}
 	return path
 }
 
-func (run *restoration) mergeDirectory(sourcePath string, target *os.File) (err error) {
+func (run *restoration) mergeDirectory(sourcePath, targetPath string) error {
+	target, err := os.OpenFile(targetPath, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
 	ctx := run.command.Context()
 	if run.plan, err = planMerge(ctx, sourcePath, target, run.overwrites); err != nil || len(run.plan.paths) == 0 {
 		return err
@@ -270,6 +283,8 @@ func (run *restoration) moveStagedNames(sourceParent *os.File, sourceName string
 		name, path := entry.Name(), filepath.Join(directoryPath, entry.Name())
 		switch err := run.moveName(source, name, target, name, run.plan.isReplaced[path]); {
 		case err == nil:
+		case errors.Is(err, unix.EROFS) && run.overwrites:
+			run.plan.blockedPaths = append(run.plan.blockedPaths, filepath.Join(target.Name(), name))
 		case errors.Is(err, unix.EROFS): // A sealed tree has survived whole.
 		case !errors.Is(err, unix.EEXIST):
 			return err

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/control"
 )
 
 const (
@@ -29,7 +31,7 @@ type restorePlan struct {
 	paths []string
 	// isReplaced has those of paths that overwrite an existing name.
 	isReplaced map[string]bool
-	// blockedPaths has the directories of the target in whose place the source has a file that is to overwrite.
+	// blockedPaths has the names of the target that are to be overwritten, and cannot be.
 	blockedPaths []string
 }
 
@@ -95,7 +97,7 @@ func planFile(ctx context.Context, sourceDirectoryPath, sourceName string, targe
 	}
 	defer source.Close()
 	planner := newRestorePlanner(ctx, overwrites)
-	_, err = planner.compareFiles(source, sourceName, target, targetName, sourceName)
+	_, err = planner.compareFiles(planner.newSourceDirectory(source), sourceName, target, targetName, sourceName)
 	return &planner.plan, err
 }
 
@@ -125,6 +127,7 @@ func (planner *restorePlanner) compareDirectories(source, target *os.File, path 
 			isDirectoryByName[entry.Name()] = entry.IsDir()
 		}
 	}
+	files := planner.newSourceDirectory(source)
 	var subdirectories sync.WaitGroup
 	defer subdirectories.Wait() // They use the descriptors.
 	for _, entry := range entries {
@@ -141,7 +144,7 @@ func (planner *restorePlanner) compareDirectories(source, target *os.File, path 
 			err = planner.startSubdirectory(&subdirectories, source, target, name, childPath)
 		case !entry.IsDir():
 			if exists && planner.overwrites {
-				isPlanned, err = planner.compareFiles(source, name, target, name, childPath)
+				isPlanned, err = planner.compareFiles(files, name, target, name, childPath)
 			}
 			err = errors.Join(err, planner.recordLink(source, name, childPath, isPlanned))
 		}
@@ -214,7 +217,8 @@ func newPathError(operation string, directory *os.File, name string, err error) 
 }
 
 // compareFiles plans path, which is no directory in the source, if targetName is missing or is to be overwritten.
-func (planner *restorePlanner) compareFiles(source *os.File, sourceName string, target *os.File, targetName, path string) (isPlanned bool, err error) {
+func (planner *restorePlanner) compareFiles(directory sourceDirectory, sourceName string, target *os.File, targetName, path string) (isPlanned bool, err error) {
+	source := directory.File
 	var sourceStatus, targetStatus unix.Stat_t
 	if err := unix.Fstatat(int(source.Fd()), sourceName, &sourceStatus, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return false, newPathError("stat", source, sourceName, err)
@@ -232,7 +236,7 @@ func (planner *restorePlanner) compareFiles(source *os.File, sourceName string, 
 		defer planner.mutex.Unlock()
 		planner.plan.blockedPaths = append(planner.plan.blockedPaths, filepath.Join(target.Name(), targetName))
 		return false, nil
-	case isSameVersion(&sourceStatus, &targetStatus):
+	case directory.isUnchangedSource(&sourceStatus, &targetStatus):
 		return false, nil
 	}
 	isEqual, err := areEntriesEqual(planner.ctx, source, sourceName, target, targetName)
@@ -243,10 +247,24 @@ func (planner *restorePlanner) compareFiles(source *os.File, sourceName string, 
 	return true, nil
 }
 
-// isSameVersion reports whether existing is the source of the sealed file, unchanged. A snapshot keeps the time of the
-// last change, which each later change advances and no call can set.
-func isSameVersion(sealed, existing *unix.Stat_t) bool {
-	return sealed.Ctim == existing.Ctim && sealed.Mtim == existing.Mtim && sealed.Size == existing.Size && sealed.Mode == existing.Mode
+// sourceDirectory is a directory of the source, with the result of control.ListSources.
+type sourceDirectory struct {
+	*os.File
+	listSources func() map[uint64]uint64
+}
+
+func (planner *restorePlanner) newSourceDirectory(directory *os.File) sourceDirectory {
+	return sourceDirectory{directory, sync.OnceValue(func() map[uint64]uint64 {
+		sources, _ := control.ListSources.Invoke(planner.ctx, directory.Name(), struct{}{}, nil) // Without them, the bytes are compared.
+		return sources
+	})}
+}
+
+// isUnchangedSource reports whether existing is the file of which sealed is a snapshot, and has not changed since. A snapshot
+// keeps the time of the last change, which each later one advances. Different files can have equal times.
+func (directory sourceDirectory) isUnchangedSource(sealed, existing *unix.Stat_t) bool {
+	return sealed.Ctim == existing.Ctim && sealed.Mtim == existing.Mtim && sealed.Size == existing.Size && sealed.Mode == existing.Mode &&
+		directory.listSources()[sealed.Ino] == existing.Ino
 }
 
 // areEntriesEqual is areFilesEqual for two names, and also compares their extended attributes.

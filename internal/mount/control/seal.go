@@ -11,6 +11,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 )
@@ -19,6 +20,8 @@ import (
 const (
 	Seal   Method[SealParameters, struct{}]   = "seal"
 	Unseal Method[UnsealParameters, struct{}] = "unseal"
+	// ListSources returns the inode number of the source of each entry of a snapshot's directory, by that of the entry.
+	ListSources Method[struct{}, map[uint64]uint64] = "list-sources"
 	// canonicalize resolves the second path of a command, which may leave and enter mounts.
 	canonicalize Method[struct{}, CanonicalPath] = "canonicalize"
 )
@@ -94,6 +97,17 @@ func describeSeal(seal *pb.Seal, config *cluster.Config) *SealInfo {
 func (*placement) canonicalizePath(ctx context.Context, call *Call, _ struct{}) (CanonicalPath, error) {
 	steps, err := call.resolveSteps(ctx)
 	return CanonicalPath{Mount: call.mount.id, Path: []byte(strings.TrimPrefix(formatSteps(steps), call.mount.root))}, err
+}
+
+func (methods *placement) listSources(ctx context.Context, call *Call, _ struct{}) (map[uint64]uint64, error) {
+	directory, err := call.ResolvePath(ctx)
+	if err == nil {
+		err = call.CheckAccess(directory, permission.Read|permission.Search)
+	}
+	if err != nil || !directory.IsSealed {
+		return nil, err
+	}
+	return methods.volume.ListSnapshotSources(ctx, directory.ID)
 }
 
 // getChangeableName returns the name of the last of steps, if the caller may replace it.

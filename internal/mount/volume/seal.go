@@ -125,6 +125,15 @@ func (volume *Volume) CheckRemovable(ctx context.Context, caller *pb.Credentials
 	return sealedtree.CheckRemovable(&treeCluster{volume: volume, ctx: ctx}, volume.getEffectiveCaller(caller), root)
 }
 
+// ListSnapshotSources calls sealedtree.Tree.ListSources for a directory of a sealed tree.
+func (volume *Volume) ListSnapshotSources(ctx context.Context, directory uint64) (map[uint64]uint64, error) {
+	tree, err := volume.loadTree(ctx, fragment.GetSealedRoot(directory))
+	if err != nil {
+		return nil, err
+	}
+	return tree.ListSources(directory)
+}
+
 // changeTreeName locks name before anything is frozen, since a mutation that waits for a freeze may hold that lock.
 func (volume *Volume) changeTreeName(ctx context.Context, caller *pb.Credentials, name Name, change func(claimant *pb.Credentials, current uint64) error) error {
 	unlock, err := volume.names.lockNames(ctx, name)

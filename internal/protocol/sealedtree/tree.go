@@ -129,6 +129,24 @@ func (tree *Tree) GetNode(id uint64) (*Node, error) {
 	return node, nil
 }
 
+// ListSources returns the ID of the source of each entry of directory, by the entry's ID. That is 0 unless the tree is a
+// snapshot of format version 4 or later.
+func (tree *Tree) ListSources(directory uint64) (map[uint64]uint64, error) {
+	parent, err := tree.GetNode(directory)
+	if err != nil {
+		return nil, err
+	}
+	sources := make(map[uint64]uint64, len(parent.Entries))
+	for _, entry := range parent.Entries {
+		child, err := tree.decodeNode(entry.Child)
+		if err != nil {
+			return nil, err
+		}
+		sources[entry.Child] = child.Source
+	}
+	return sources, nil
+}
+
 // FindEntry returns the entry of name, or nil.
 func (node *Node) FindEntry(name string) *pb.Entry {
 	if index, isFound := slices.BinarySearchFunc(node.Entries, []byte(name), func(entry *pb.Entry, name []byte) int {
