@@ -143,6 +143,9 @@ func formatShardHealth(site admin.SiteStatus) string {
 	} else if site.IsMapUnderReplicated {
 		health = "the site map is under-replicated"
 	}
+	if slices.ContainsFunc(site.Nodes, func(node admin.NodeStatus) bool { return node.LostExtentCount > 0 }) {
+		health = strings.TrimPrefix(health+", some file data has no good replica", "healthy, ")
+	}
 	for _, node := range site.Nodes {
 		if node.Degradation != nil {
 			health += ", " + node.Name + " is degraded"

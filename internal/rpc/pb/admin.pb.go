@@ -714,8 +714,10 @@ type NodeStatus struct {
 	Disks                 []*DiskStatus     `protobuf:"bytes,150,rep,name=disks,proto3" json:"disks,omitempty"`
 	// queued_repair_count counts the replicas that the node knows to be damaged or offline, up to 4096.
 	QueuedRepairCount uint32 `protobuf:"varint,151,opt,name=queued_repair_count,json=queuedRepairCount,proto3" json:"queued_repair_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// lost_extent_count counts those of them for which no node had a good copy at the last attempt.
+	LostExtentCount uint32 `protobuf:"varint,152,opt,name=lost_extent_count,json=lostExtentCount,proto3" json:"lost_extent_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -905,6 +907,13 @@ func (x *NodeStatus) GetDisks() []*DiskStatus {
 func (x *NodeStatus) GetQueuedRepairCount() uint32 {
 	if x != nil {
 		return x.QueuedRepairCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetLostExtentCount() uint32 {
+	if x != nil {
+		return x.LostExtentCount
 	}
 	return 0
 }
@@ -1455,7 +1464,7 @@ const file_admin_proto_rawDesc = "" +
 	"sourceSite\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xce\a\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xfb\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -1487,7 +1496,8 @@ const file_admin_proto_rawDesc = "" +
 	"\bmobility\x18\x18 \x01(\v2\x18.roamfs.MobilityCountersR\bmobility\x12.\n" +
 	"\aversion\x18\xc8\x01 \x01(\v2\x13.roamfs.NodeVersionR\aversion\x12)\n" +
 	"\x05disks\x18\x96\x01 \x03(\v2\x12.roamfs.DiskStatusR\x05disks\x12/\n" +
-	"\x13queued_repair_count\x18\x97\x01 \x01(\rR\x11queuedRepairCount\"\xd2\x01\n" +
+	"\x13queued_repair_count\x18\x97\x01 \x01(\rR\x11queuedRepairCount\x12+\n" +
+	"\x11lost_extent_count\x18\x98\x01 \x01(\rR\x0flostExtentCount\"\xd2\x01\n" +
 	"\n" +
 	"DiskStatus\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +

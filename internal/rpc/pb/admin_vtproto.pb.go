@@ -296,6 +296,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Mobility = m.Mobility.CloneVT()
 	r.Version = m.Version.CloneVT()
 	r.QueuedRepairCount = m.QueuedRepairCount
+	r.LostExtentCount = m.LostExtentCount
 	if rhs := m.Leaders; rhs != nil {
 		tmpContainer := make([]*LeaderStatus, len(rhs))
 		for k, v := range rhs {
@@ -1179,6 +1180,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.LostExtentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostExtentCount))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.QueuedRepairCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedRepairCount))
@@ -2251,6 +2259,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.QueuedRepairCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedRepairCount))
+	}
+	if m.LostExtentCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostExtentCount))
 	}
 	if m.Version != nil {
 		l = m.Version.SizeVT()
@@ -4437,6 +4448,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QueuedRepairCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 152:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostExtentCount", wireType)
+			}
+			m.LostExtentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostExtentCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7811,6 +7841,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QueuedRepairCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 152:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostExtentCount", wireType)
+			}
+			m.LostExtentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostExtentCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

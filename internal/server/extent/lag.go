@@ -29,6 +29,7 @@ type lagTracker struct {
 	copiedVersions map[siblingLog]uint64
 	// lostExtents has the queued extents of which no voter had a good copy.
 	lostExtents       sync.Map
+	lostExtentCount   atomic.Int64
 	queuedRepairCount atomic.Int64
 }
 
@@ -49,7 +50,7 @@ func (lag *lagTracker) getCopiedVersion(log siblingLog) uint64 {
 
 // ListCurrentGroups returns the groups for which this node is a voter with a good replica of each extent that another voter
 // had when the call began. It copies nothing, and waits for puts in flight. A group that is not confirmed when ctx ends is omitted.
-func (service *Service) ListCurrentGroups(ctx context.Context) (currentGroups []uint32) {
+func (service *Service) ListCurrentGroups(ctx context.Context) []uint32 {
 	groupsByNode, unconfirmedCounts := map[uint32][]uint32{}, map[uint32]int{}
 	for group := range service.listGroups() {
 		if voters := service.config.Shards.GetReplicas(group).Voters; slices.Contains(voters, service.config.Node) && service.isCaughtUpVoter(group) {
@@ -60,6 +61,7 @@ func (service *Service) ListCurrentGroups(ctx context.Context) (currentGroups []
 		}
 	}
 	var mutex sync.Mutex
+	var currentGroups []uint32
 	confirmGroup := func(group uint32) {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -104,11 +106,15 @@ func (service *Service) compareSiblings(ctx context.Context, groupsByNode map[ui
 		return nil
 	}
 	hasRepair := map[uint32]bool{}
+	var lostCount int64
 	for _, id := range queued {
-		if _, isLost := service.lag.lostExtents.Load(id); !isLost {
+		if _, isLost := service.lag.lostExtents.Load(id); isLost {
+			lostCount++
+		} else {
 			hasRepair[service.getGroup(&pb.Extent{Mount: id.Mount, Sequence: id.Sequence})] = true
 		}
 	}
+	service.lag.lostExtentCount.Store(lostCount)
 	for _, group := range groupsByNode[service.config.Node] {
 		if !hasRepair[group] {
 			confirmGroup(group)

@@ -84,6 +84,9 @@ func (service *Service) ListDisks() []store.DiskStatus { return service.store.Li
 // GetQueuedRepairCount returns the length of the repair queue at the last ListCurrentGroups, up to maxListedRepairCount. It does no I/O.
 func (service *Service) GetQueuedRepairCount() int64 { return service.lag.queuedRepairCount.Load() }
 
+// GetLostExtentCount returns for how many of those repairs no node had a good copy. They delay no group, since no wait would end them.
+func (service *Service) GetLostExtentCount() int64 { return service.lag.lostExtentCount.Load() }
+
 // ReplicaState is the result of InspectReplicas for one claim.
 type ReplicaState int
 
@@ -92,7 +95,7 @@ const (
 	ReplicaMissing ReplicaState = iota
 	ReplicaDurable
 	ReplicaCorrupt
-	// ReplicaOffline is on a disk that is offline, and may return.
+	// ReplicaOffline is on a disk that is offline, and may return. Once that disk is replaced and the repair has failed, it is ReplicaCorrupt.
 	ReplicaOffline
 )
 
@@ -119,6 +122,9 @@ func (service *Service) inspectReplica(extent *pb.Extent, verify bool) (ReplicaS
 	case errors.Is(err, extentrpc.ErrNotFound) || replica.GetIsDemoted():
 		return ReplicaMissing, nil
 	case (err != nil || replica.IsDamaged) && service.store.IsOffline(block.GetID(extent)):
+		if _, isLost := service.lag.lostExtents.Load(block.GetID(extent)); isLost && service.store.IsOnReplacedDisk(block.GetID(extent)) {
+			return ReplicaCorrupt, nil
+		}
 		return ReplicaOffline, nil
 	case errors.Is(err, extentrpc.ErrCorrupt) || err == nil && (replica.IsDamaged || replica.Claim.Extent.Length != extent.GetLength()):
 		return ReplicaCorrupt, nil

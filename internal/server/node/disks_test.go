@@ -124,6 +124,32 @@ func TestOfflineDiskProvesNothingAbsent(t *testing.T) {
 	})
 }
 
+func TestLossOfAllDisksOfAnExtentIsReported(t *testing.T) {
+	t.Parallel()
+	test := &placementTest{t: t, Cluster: testcluster.Start(t, testcluster.Options{ConfigureNode: useDisks})}
+	test.mount = newTestMount(test.Cluster, 1)
+	test.saveWatchedFiles(10)
+	var paths []string
+	for number := range uint32(3) {
+		paths = append(paths, listDiskPaths(test.GetDataDirectory(number+1))...)
+	}
+	for _, path := range paths {
+		requireNoError(t, os.Rename(path, path+".failed"))
+	}
+	for number := range uint32(3) {
+		test.WaitUntil("each disk is offline", func() bool {
+			return !slices.ContainsFunc(getNodeStatus(t, test.Cluster, number+1).Disks, func(disk admin.DiskStatus) bool { return disk.State == admin.DiskOnline })
+		})
+	}
+	for _, path := range paths {
+		requireNoError(t, os.Mkdir(path, 0o700))
+	}
+	test.WaitUntil("status and fsck report the loss", func() bool {
+		report, err := fsck.Run(t.Context(), test.Admin, fsck.Options{})
+		return err == nil && report.Corrupt == 10 && getNodeStatus(t, test.Cluster, 1).LostExtentCount == 10
+	})
+}
+
 // TestExistingNodeGetsDisksAndAMetadataDirectory has a single node, which can copy nothing from others and needs no "site accept-disks".
 func TestExistingNodeGetsDisksAndAMetadataDirectory(t *testing.T) {
 	t.Parallel()

@@ -141,6 +141,7 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 	}
 	status.Version, status.Disks = node.getVersion(), node.listDisks()
 	status.QueuedRepairCount = uint32(node.extents.GetQueuedRepairCount())
+	status.LostExtentCount = uint32(node.extents.GetLostExtentCount())
 	status.LaggingExtentSets = slices.DeleteFunc(slices.Clone(status.CompleteExtentSets), func(group uint32) bool { return slices.Contains(currentGroups, group) })
 	status.Suspension, status.IsOutdated = node.admission.describeSuspension()
 	ledGroups := node.announcer.listLedGroups()

@@ -94,6 +94,8 @@ type NodeStatus struct {
 	Disks []DiskStatus `json:"disks"`
 	// QueuedRepairCount is that of pb.NodeStatus.
 	QueuedRepairCount uint32 `json:"queued_repairs"`
+	// LostExtentCount is that of pb.NodeStatus.
+	LostExtentCount uint32 `json:"lost_extents"`
 	// RequestCount counts the requests of mounts since the node started, without heartbeats.
 	RequestCount uint64 `json:"requests"`
 	// IncompleteSearchCount is that of pb.NodeStatus.
@@ -329,7 +331,7 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, site *pb.AdminResponse,
 		Name: client.GetNodeName(node.Node), Number: node.Node, Rack: sitemap.FindNode(siteMap, node.Node).GetRack(), State: "up", Error: node.Error,
 		Membership: strings.ToLower(strings.TrimPrefix(membership, "SITE_NODE_STATE_")), LeaderCount: len(node.Leaders),
 		MountCount: node.MountCount, ExtentBytes: node.ExtentBytes, CacheBytes: node.CacheBytes, RequestCount: node.RequestCount,
-		IncompleteSearchCount: node.IncompleteSearchCount, QueuedRepairCount: node.QueuedRepairCount,
+		IncompleteSearchCount: node.IncompleteSearchCount, QueuedRepairCount: node.QueuedRepairCount, LostExtentCount: node.LostExtentCount,
 		CapacityBytes: node.Capacity.GetTotalBytes(), AvailableBytes: node.Capacity.GetAvailableBytes(),
 	}
 	status.NodeVersion, status.Disks = summarizeVersion(node.Version), summarizeDisks(node.Disks)

@@ -100,6 +100,21 @@ func (store *Store) listOfflineDisks() (numbers []uint32) {
 	return numbers
 }
 
+// isAwaited reports whether the directory of the offline disk number is among the node's disks, and has no other disk.
+func (store *Store) isAwaited(number uint32) bool {
+	directory := store.getDiskRows()[number].GetDirectory()
+	return slices.ContainsFunc(store.slots, func(slot *diskSlot) bool {
+		current := slot.disk.Load()
+		return slot.directory == directory && (current == nil || !current.isOnline.Load())
+	})
+}
+
+// IsOnReplacedDisk reports whether the replica of id is on an offline disk that has been replaced or removed.
+func (store *Store) IsOnReplacedDisk(id block.ID) bool {
+	replica, err := store.GetReplica(id)
+	return err == nil && !store.isDiskOnline(getDiskNumber(replica.Segment)) && !store.isAwaited(getDiskNumber(replica.Segment))
+}
+
 // forgetEmptyDisks deletes the rows of each offline disk that no replica names any more. If it returns, it is imported.
 // A disk is remembered while its slot is empty, for checkNewDisk.
 func (store *Store) forgetEmptyDisks() error {
@@ -108,13 +123,8 @@ func (store *Store) forgetEmptyDisks() error {
 	}
 	defer store.attachMutex.Unlock()
 	for _, number := range store.listOfflineDisks() {
-		directory := store.getDiskRows()[number].Directory
-		isAwaited := slices.ContainsFunc(store.slots, func(slot *diskSlot) bool {
-			current := slot.disk.Load()
-			return slot.directory == directory && (current == nil || !current.isOnline.Load())
-		})
 		// The demoted replicas are not counted by disk, so they must have been freed.
-		if isAwaited || getReplicaBytes(store.GetState(), number) > 0 || store.queuedOfflineCount.Load() != store.offlineCount.Load() {
+		if store.isAwaited(number) || getReplicaBytes(store.GetState(), number) > 0 || store.queuedOfflineCount.Load() != store.offlineCount.Load() {
 			continue
 		}
 		err := store.updateDiskRows(func(update *indexUpdate, disks map[uint32]*pb.ExtentDisk) {
