@@ -22,7 +22,7 @@ check_mutant ignored-lookup-trusted RandomRuns/readers/idle 'zeros from splice|v
 check_mutant fill-without-write-lease RandomRuns/stores/idle 'lost data' \
   mount/kernelcache/stores.go 'if !isNeeded {' 'if true {'
 
-check_mutant imposed-size-ignored RandomRuns/truncations/preempted 'lost data|zeros in a mapping|early end of file|wrong size' \
+check_mutant imposed-size-ignored RandomRuns/appends/starved 'lost data|zeros in a mapping|early end of file' \
   mount/kernelcache/lockedcall.go 'imposed != nil && node.pages.userCount > 0 {' 'imposed != nil && false {'
 
 check_mutant replied-size-ignored RandomRuns/opens/preempted 'lost data|zeros in a mapping' \

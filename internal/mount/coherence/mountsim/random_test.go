@@ -87,13 +87,14 @@ var (
 	// failureKinds are the known issues 314 and 336, which return no wrong answer.
 	failureKinds = []violationKind{failedCall, failedFault}
 	// stallKinds adds 310 and 313.
-	stallKinds = append([]violationKind{wrongPosition, visibleMarker, splicedZeros, wrongLinkCount}, failureKinds...)
+	stallKinds = append([]violationKind{wrongPosition, visibleMarker, splicedZeros, wrongSize, wrongLinkCount}, failureKinds...)
 )
 
 var machines = map[string]machine{
 	"idle":      {knownKinds: failureKinds},
 	"busy":      {kernelmodel.StallPolicy{WakeupProbability: 0.01, MaxDuration: 100 * time.Millisecond}, append([]violationKind{wrongPosition}, failureKinds...)},
 	"preempted": {kernelmodel.StallPolicy{WakeupProbability: 0.01, StepProbability: 0.05, MaxDuration: 300 * time.Millisecond}, stallKinds},
+	"starved":   {kernelmodel.StallPolicy{WakeupProbability: 0.1, MaxDuration: 400 * time.Millisecond}, stallKinds},
 	"paused":    {kernelmodel.StallPolicy{WakeupProbability: 0.005, StepProbability: 0.005, MaxDuration: time.Second}, stallKinds},
 }
 
