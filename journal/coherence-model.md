@@ -31,19 +31,20 @@ Two runs of 28 groups of 20 seeds differed in 10 groups.
 | A page is dirty without the write lease, after a fault of 250 ms and a recall of 1 s | 3 of 200, no stall | New. A recall waited for the end of a `fallocate` that had long ended, because the hold of appends had the lock that would have shown it. | Fixed: each request under the lock ends that wait. |
 | `splice` returns zeros past the end | 1 of 300, stalls below 100 ms | New. During a slow truncation, the mount recorded the size of lookups that the kernel ignored. A revocation then answered the READ requests above that size as empty. | Fixed. No lookup begins during a truncation, which also ends a loop of about 8,000 a second. |
 | `SEEK_END` returns the marker without a stall of its own | 3 of 700, stalls below 100 ms | New. A `link` stalled before it stored the marker, and a LOOKUP's record replaced that of the `link`. The mount then lowered the size too early. | Fixed |
-| `fstat` returns a link count that is too high | 1 of 700, with a pause of the thread | New. It reads the cached count late, after a lookup has stored its additional link. | Listed under 313 |
+| `splice` returns zeros past the end, until the next drop | 749 calls in 400 runs, with a tenth of all wake-ups delayed by up to 400 ms | New. A lookup that had not returned after 250 ms counted as blocked behind the READ, and so as stored. It can also be waiting for a processor. | Fixed: its thread must be seen in an uninterruptible sleep. 0 calls now. |
+| `fstat` returns a link count that is too high, or the size of a truncation in progress | 1 of 700 and of 2,800, with a stall inside the call | New. It reads the cached attributes late, after a lookup's additional link or an early raise. | Listed under 313 |
 | `EINTR` or `SIGBUS` after `chmod`, with no stall | 1 of 200 | The thread's next append had the lock and waited for the READ, so nothing proved that the `chmod` had ended. | Narrowed: any sleep proves it if the size was unchanged. 336 stays open. |
 
 The first checker reported an early end of file in 10 of 200 runs. That was its own error: a call may miss an extension of its own mount until that has returned or another call has seen it.
 
-Ten mutants are caught, most by their first 30 seeds. One that keeps the padded page through an own append gave no zeros in 342 seeds without stalls, because the kernel and `Write.Finish` drop that page too. It was removed.
+Eleven mutants are caught, most by their first 30 seeds. One had seemed caught by a violation that the unchanged code has too, so the seed of a catch must also be run without the mutant. One that keeps the padded page through an own append gave no zeros in 342 seeds without stalls, because the kernel and `Write.Finish` drop that page too. It was removed.
 
 ## What has no fix
 
 | Issue | The schedule | Why no reply prevents it |
 |---|---|---|
 | 313, the marker | `SEEK_END` or `stat` stalls between its check and its read of the size, beyond the lease. | Another mount may then extend the file. With any true size, `splice` finds a false end, and it reads the same variable. The mutant `no-marker` shows that with its first seed. |
-| 313, zeros | `splice` stalls between its page and the size, or both of the mount's lookups stall for 250 ms. | The kernel does not report who holds a page. The second way is an assumption of `refreshKernelSize`, and could be fixed by a further read of the size. |
+| 313, zeros | `splice` stalls between its page and the size. | The kernel does not report who holds a page. The mount waits for the threads of the latest openers, so the model needs untraceable ones. |
 | 336 | A lookup has stored a size and waits for a page. Its READ needs the write lease, and the file grows before it gets that. | A success would be zeroed. A failure frees the page, but the faulting thread locks it again before the woken lookup does, and the third failure is `SIGBUS`. |
 
 These are arguments from traces, and no exhaustive search. `TestKnownIssuesAreReproduced` keeps each of them.

@@ -40,7 +40,7 @@ type lookupCounter struct {
 	count *atomic.Int64
 }
 
-func (counter lookupCounter) LookUpFile(file uint64, onReply func(uint64)) (uint64, error) {
+func (counter lookupCounter) LookUpFile(file uint64, onReply func(uint64, uint32)) (uint64, error) {
 	counter.count.Add(1)
 	defer counter.count.Add(-1)
 	return counter.Backend.LookUpFile(file, onReply)

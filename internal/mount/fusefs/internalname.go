@@ -157,7 +157,7 @@ type cacheBackend struct {
 	fs *fileSystem
 }
 
-func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64)) (kernelSize uint64, err error) {
+func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64, thread uint32)) (kernelSize uint64, err error) {
 	fs := backend.fs
 	// The lookup writes dirty pages back, and a recall waits for it. So that write must not wait for a lease.
 	defer fs.device.BeginPageDrop(file)()
@@ -179,7 +179,7 @@ func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64)) (
 		output := fusedev.NewOutput[fuse.EntryOut](request.Request)
 		output.NodeId, _ = grant.AddInode(request.NodeId, &attributes)
 		if output.Attr = convertAttributes(&attributes); !grant.IsIgnored() {
-			onReply(attributes.Size)
+			onReply(attributes.Size, request.Pid)
 		}
 		return nil
 	})

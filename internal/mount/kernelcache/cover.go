@@ -36,9 +36,9 @@ var errNotCovered = errors.New("no lease covers the result")
 type Backend interface {
 	Leases
 	// LookUpFile makes the kernel send a LOOKUP that is answered with file, and returns the kernel's size
-	// after it. It calls onReply before a reply that the kernel may store, and then blocks behind each READ
+	// after it. It calls onReply before a reply that the kernel may store, with the thread of the lookup. That blocks behind each READ
 	// of the file if the attributes differ from the kernel's.
-	LookUpFile(file uint64, onReply func(size uint64)) (kernelSize uint64, err error)
+	LookUpFile(file uint64, onReply func(size uint64, thread uint32)) (kernelSize uint64, err error)
 	// UseInode makes the kernel send a LOOKUP that is answered with file if admitReply returns true, and then
 	// calls use. waitForLock takes and releases the lock of the inode, and returns the kernel's size after that.
 	UseInode(file uint64, admitReply func() bool, use func(waitForLock func() (kernelSize uint64, err error))) error

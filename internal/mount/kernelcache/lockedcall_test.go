@@ -25,7 +25,7 @@ func (file *stalledFile) RaiseSize(_, size uint64) error {
 	return nil
 }
 
-func (file *stalledFile) LookUpFile(uint64, func(uint64)) (uint64, error) {
+func (file *stalledFile) LookUpFile(uint64, func(uint64, uint32)) (uint64, error) {
 	file.kernelSize.Store(min(file.size.Load(), file.kernelSize.Load()))
 	return file.kernelSize.Load(), nil
 }
@@ -104,7 +104,9 @@ type unmountedFile struct{ *leasedFile }
 
 func (unmountedFile) RetainWriteLease(uint64) bool { return true }
 
-func (unmountedFile) LookUpFile(uint64, func(uint64)) (uint64, error) { return 0, syscall.ENOENT }
+func (unmountedFile) LookUpFile(uint64, func(uint64, uint32)) (uint64, error) {
+	return 0, syscall.ENOENT
+}
 
 func TestFailedLookupLetsNoReplyLowerTheSizeOfAFileWithStores(t *testing.T) {
 	for storerCount, expected := range []error{nil, syscall.EIO} {

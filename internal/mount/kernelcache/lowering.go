@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -83,7 +84,7 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 // refreshKernelSize has the kernel fetch the attributes of file, and returns its size afterwards.
 //
 // The lookup that changes the size then blocks behind the READ that needs it. So there are two: the other
-// one finds the size changed or is ignored. If that waits for a lock, the first has had time to store its size.
+// one finds the size changed or is ignored. If that waits for a lock, the sleep of the first shows that it has stored its size.
 func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64, error) {
 	type result struct {
 		size uint64
@@ -109,12 +110,17 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 	results := make(chan result, 2*lookupCount)
 	for range lookupCount {
 		go func() {
-			lookup := new(sizeLookup)
-			size, err := cache.backend.LookUpFile(file, func(size uint64) {
+			lookup, returned := new(sizeLookup), make(chan struct{})
+			defer close(returned)
+			size, err := cache.backend.LookUpFile(file, func(size uint64, thread uint32) {
 				cache.updateNode(file, func(node *node) {
 					lookup.size, node.pages.size.lookups = size, append(node.pages.size.lookups, lookup)
 				})
-				startTimer(ReplyMargin, func() { results <- result{size: size} })
+				go func() {
+					if waitUntilBlocked(procfs.Thread(thread), returned) {
+						results <- result{size: size}
+					}
+				}()
 			})
 			cache.updateNode(file, func(node *node) {
 				node.pages.size.lookups = slices.DeleteFunc(node.pages.size.lookups, func(other *sizeLookup) bool { return other == lookup })
@@ -131,6 +137,21 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 		return first.size, first.err
 	case <-ctx.Done():
 		return 0, ctx.Err()
+	}
+}
+
+// waitUntilBlocked reports whether thread, whose lookup is being answered, is in an uninterruptible sleep after ReplyMargin or later, and
+// before returned is closed. A thread that waits for a processor has stored nothing. One that /proc does not show counts as asleep.
+func waitUntilBlocked(thread procfs.Thread, returned <-chan struct{}) bool {
+	for delay := ReplyMargin; ; delay = settleDuration {
+		select {
+		case <-returned:
+			return false
+		case <-newTimeout(delay):
+		}
+		if status := system.ReadStatus(thread); !status.IsRunnable() && !status.IsInterruptible() {
+			return true
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ func (file *restoredFile) GetAttributes(context.Context, uint64) (volume.Attribu
 	return file.buildAttributes(), nil
 }
 
-func (file *restoredFile) LookUpFile(uint64, func(uint64)) (uint64, error) {
+func (file *restoredFile) LookUpFile(uint64, func(uint64, uint32)) (uint64, error) {
 	file.lookups <- struct{}{}
 	return 0, syscall.EHOSTUNREACH
 }

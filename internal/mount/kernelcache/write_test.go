@@ -157,7 +157,7 @@ func TestAppendAtAnOutdatedSizeNeedsLoweringOnlyAfterATruncation(t *testing.T) {
 }
 
 // LookUpFile fails as it does while the permissions of the root cannot be checked.
-func (*leasedFile) LookUpFile(uint64, func(uint64)) (uint64, error) {
+func (*leasedFile) LookUpFile(uint64, func(uint64, uint32)) (uint64, error) {
 	return 0, syscall.EHOSTUNREACH
 }
 

@@ -19,6 +19,9 @@ check_mutant no-lowering-before-short-read RandomRuns/readers/idle 'zeros from s
 check_mutant ignored-lookup-trusted RandomRuns/readers/idle 'zeros from splice|visible marker|wrong size' \
   mount/coherence/size.go 'lookup.KernelSize <= lookup.ExpectedSize' 'true'
 
+check_mutant stalled-lookup-trusted RandomRuns/truncations/starved 'zeros from splice' \
+  mount/kernelcache/lowering.go '!status.IsRunnable() && !status.IsInterruptible()' 'status != "x"'
+
 check_mutant fill-without-write-lease RandomRuns/stores/idle 'lost data' \
   mount/kernelcache/stores.go 'if !isNeeded {' 'if true {'
 

@@ -198,7 +198,7 @@ func (server server) GetAttributes(request *kernelmodel.Request, use kernelmodel
 	return server.GetAttributesOfKernel(request, use)
 }
 
-func (mount mount) LookUpFile(file uint64, onReply func(size uint64)) (kernelSize uint64, err error) {
+func (mount mount) LookUpFile(file uint64, onReply func(size uint64, thread uint32)) (kernelSize uint64, err error) {
 	mount.scheduler.Run(func(thread *kernelmodel.Thread) {
 		err = mount.inode.LookUpWith(thread, func(request *kernelmodel.Request) (kernelmodel.Attributes, error) {
 			attributes, grant, err := mount.fetchAttributes(kernelcache.SizeToKernel, kernelcache.Requester{Thread: request.Thread})
@@ -207,7 +207,7 @@ func (mount mount) LookUpFile(file uint64, onReply func(size uint64)) (kernelSiz
 			}
 			attributes.Expiry, attributes.LinkCount = 0, mount.cache.KeepLinkCount(file, attributes.LinkCount)
 			if grant.AddInode(fragment.RootID, &attributes); !grant.IsIgnored() {
-				onReply(attributes.Size)
+				onReply(attributes.Size, request.Thread)
 			}
 			return convertAttributes(&attributes, 0), nil
 		})

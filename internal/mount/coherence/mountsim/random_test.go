@@ -86,15 +86,16 @@ type machine struct {
 var (
 	// failureKinds are the known issues 314 and 336, which return no wrong answer.
 	failureKinds = []violationKind{failedCall, failedFault}
-	// stallKinds adds 310 and 313.
-	stallKinds = append([]violationKind{wrongPosition, visibleMarker, splicedZeros, wrongSize, wrongLinkCount}, failureKinds...)
+	// wakeupKinds adds the part of 310 and 313 that a stall after a sleep causes, and stallKinds the rest.
+	wakeupKinds = append([]violationKind{wrongPosition, visibleMarker}, failureKinds...)
+	stallKinds  = append([]violationKind{splicedZeros, wrongSize, wrongLinkCount}, wakeupKinds...)
 )
 
 var machines = map[string]machine{
 	"idle":      {knownKinds: failureKinds},
 	"busy":      {kernelmodel.StallPolicy{WakeupProbability: 0.01, MaxDuration: 100 * time.Millisecond}, append([]violationKind{wrongPosition}, failureKinds...)},
 	"preempted": {kernelmodel.StallPolicy{WakeupProbability: 0.01, StepProbability: 0.05, MaxDuration: 300 * time.Millisecond}, stallKinds},
-	"starved":   {kernelmodel.StallPolicy{WakeupProbability: 0.1, MaxDuration: 400 * time.Millisecond}, stallKinds},
+	"starved":   {kernelmodel.StallPolicy{WakeupProbability: 0.1, MaxDuration: 400 * time.Millisecond}, wakeupKinds},
 	"paused":    {kernelmodel.StallPolicy{WakeupProbability: 0.005, StepProbability: 0.005, MaxDuration: time.Second}, stallKinds},
 }
 
@@ -134,7 +135,7 @@ func TestKnownIssuesAreReproduced(t *testing.T) {
 		kind    violationKind
 	}{
 		"313 marker": {workloads["stores"], "preempted", visibleMarker},
-		"313 zeros":  {workloads["truncations"], "paused", splicedZeros},
+		"313 zeros":  {workload{threads: workloads["readers"].threads, handles: workloads["readers"].handles, isUntraceable: true}, "preempted", splicedZeros},
 		"332":        {workload{threads: openingThreads, isUntraceable: true}, "preempted", lostData},
 		"336":        {workloads["appends"], "preempted", failedFault},
 	} {
