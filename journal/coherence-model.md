@@ -28,11 +28,12 @@ Two runs of 28 groups of 20 seeds differed in 10 groups.
 | A store is lost, or zeros are saved | 2 of 600, with preemption | [332](bug-332-late-size-zeroes-page.md) | Fixed, except for untraceable threads |
 | `link` gives `ENOENT` | 5 of 600, no stall | [346](bug-346-link-misses-mapped-file.md) | The same |
 | The position under a lock is the marker | 64 of 200, no stall | [310](bug-310-size-marker.md) | 0 of 2,000 now |
-| A page is dirty without the write lease, after a fault of 250 ms and a recall of 1 s | 3 of 200, no stall | New. A recall waited for the end of a `fallocate` that had long ended, because the hold of appends had the lock that would have shown it. | Fixed: each request under the lock ends that wait. |
+| A page is dirty without the write lease, after a fault of 250 ms and a recall of 1 s | 3 of 200, no stall | New. A recall waited for the end of a `fallocate` that had long ended, because the hold of appends had the lock that would have shown it. | Fixed: each request under the lock ends that wait. That first missed a `link` and an `unlink` that wait for the recall (2 of 200). |
 | `splice` returns zeros past the end | 1 of 300, stalls below 100 ms | New. During a slow truncation, the mount recorded the size of lookups that the kernel ignored. A revocation then answered the READ requests above that size as empty. | Fixed. No lookup begins during a truncation, which also ends a loop of about 8,000 a second. |
 | `SEEK_END` returns the marker without a stall of its own | 3 of 700, stalls below 100 ms | New. A `link` stalled before it stored the marker, and a LOOKUP's record replaced that of the `link`. The mount then lowered the size too early. | Fixed |
 | `splice` returns zeros past the end, until the next drop | 749 calls in 400 runs, with a tenth of all wake-ups delayed by up to 400 ms | New. A lookup that had not returned after 250 ms counted as blocked behind the READ, and so as stored. It can also be waiting for a processor. | Fixed: its thread must be seen in an uninterruptible sleep. 0 calls now. |
 | `fstat` returns a link count that is too high, or the size of a truncation in progress | 1 of 700 and of 2,800, with a stall inside the call | New. It reads the cached attributes late, after a lookup's additional link or an early raise. | Listed under 313 |
+| A READ spins without a pause | 1 of 30, no stall | New. It woke all READ requests, and so itself, while another one lacked the write lease. Virtual time then stands still, so the run hangs. | Fixed |
 | `EINTR` or `SIGBUS` after `chmod`, with no stall | 1 of 200 | The thread's next append had the lock and waited for the READ, so nothing proved that the `chmod` had ended. | Narrowed: any sleep proves it if the size was unchanged. 336 stays open. |
 
 The first checker reported an early end of file in 10 of 200 runs. That was its own error: a call may miss an extension of its own mount until that has returned or another call has seen it.
@@ -56,3 +57,5 @@ Those fields are private, and `HandleEvent` is the only function that changes th
 
 The waits are not in it. `kernelcache` still polls, and keeps the calls in progress with their threads, the leases and the queued READ requests. A design with one state per file and no polling would also move those.
 That was not built: it changes the order of steps, where this step changed none, and so could be checked by the existing tests alone.
+
+**Cost.** The cache's part of an `open` and a `close` took 0.55 to 0.61 µs instead of 0.28, and that of an append 0.9 to 1.0 µs instead of 0.57, in two alternating runs on one loaded core. Each event reads the clock.

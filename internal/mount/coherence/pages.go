@@ -61,7 +61,7 @@ type BufferDoubted struct{ event }
 // OpenBegun precedes the steps of the open of a file's only handle.
 type OpenBegun struct{ event }
 
-// OpenFinished follows those, and is the only event of any other open.
+// OpenFinished follows those, and precedes the open of any further handle.
 type OpenFinished struct{ event }
 
 // DropBegun precedes a drop of all pages. HasReads states that a READ is in progress.

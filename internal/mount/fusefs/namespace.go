@@ -119,10 +119,11 @@ func (fs *fileSystem) makeLink(request request) error {
 		return handler(request)
 	}
 	return fs.createName(request, name, func() (volume.Entry, error) {
+		call := fs.beginLockedCall(request, input.Oldnodeid)
 		finishGuard := fs.cache.GuardSize(uninterruptible, input.Oldnodeid)
 		entry, err := fs.backend.Link(uninterruptible, request.getCaller(), input.Oldnodeid, name.Directory, name.Name)
 		if finishGuard(err == nil); err == nil {
-			fs.cache.PrepareImposedSize(&entry.Attributes, fs.beginLockedCall(request, input.Oldnodeid))
+			fs.cache.PrepareImposedSize(&entry.Attributes, call)
 		}
 		return entry, err
 	})

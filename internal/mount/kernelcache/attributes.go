@@ -4,6 +4,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -109,6 +110,7 @@ func (sent *sentAttributes) mayBeUnlinking() bool {
 // Unless the result is nil, its RecordReply must follow.
 func (cache *Cache) BeginUnlink(id uint64, thread uint32) (call *LockedCall) {
 	cache.updateNode(id, func(node *node) {
+		node.pages.handleEvent(coherence.LockedRequestReceived{})
 		node.sent.unlinkedUntil = getNow().addDuration(contentionDuration)
 		if node.sent.repliedLinkCount > 1 && !fragment.IsDirectory(id) {
 			call = &LockedCall{thread: procfs.Thread(thread)}

@@ -174,8 +174,17 @@ func (pages *pageState) commitFill(committed *fill, fileSize uint64, thread uint
 
 // wakeFills reports whether any READ begins at offset or later, and has those try again.
 func (pages *pageState) wakeFills(offset uint64) (isFound bool) {
+	return pages.wakeMatchingFills(func(current *fill) bool { return current.start >= offset })
+}
+
+// wakeFillsWithoutWriteLease is wakeFills for those that lack this lease. Its caller can be another READ, which would spin if it woke itself.
+func (pages *pageState) wakeFillsWithoutWriteLease() (isFound bool) {
+	return pages.wakeMatchingFills(func(current *fill) bool { return current.lacksWriteLease })
+}
+
+func (pages *pageState) wakeMatchingFills(matches func(*fill) bool) (isFound bool) {
 	for _, current := range pages.fills {
-		if current.start >= offset {
+		if matches(current) {
 			isFound = true
 			select {
 			case current.wakeup <- struct{}{}:

@@ -94,7 +94,7 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 	var isWriting bool
 	isLeased := !cache.lacksLeaseForStores(file)
 	cache.updateNode(file, func(node *node) {
-		areFillsDelayed := node.pages.areFillsHeld() || node.pages.lacksWriteLease() && node.pages.wakeFills(0) ||
+		areFillsDelayed := node.pages.areFillsHeld() || node.pages.wakeFillsWithoutWriteLease() ||
 			!isLeased && !node.pages.isFinishingLookups && slices.ContainsFunc(node.pages.fills, func(current *fill) bool { return !current.isWriteLeaseDenied })
 		// The kernel ignores each lookup during a truncation, although the mount would record its size.
 		isWriting = len(node.pages.preparedWrites) > 0 || node.pages.size.misplacedAt != 0 || areFillsDelayed || node.pages.kernel.IsTruncating()

@@ -153,7 +153,7 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 		}
 		if pages.userCount == 1 && !isFinished {
 			pages.handleEvent(coherence.OpenBegun{})
-		} else {
+		} else if pages.userCount > 1 {
 			pages.handleEvent(coherence.OpenFinished{})
 		}
 	})

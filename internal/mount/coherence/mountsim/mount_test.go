@@ -122,10 +122,11 @@ func (mount mount) SetAttributes(request *kernelmodel.Request, change kernelmode
 }
 
 func (mount mount) Link(request *kernelmodel.Request) (kernelmodel.Attributes, error) {
+	call := mount.beginLockedCall(request)
 	finishGuard := mount.cache.GuardSize(background, fileID)
 	attributes := mount.mutate(func(file *content) { file.linkCount++ })
 	finishGuard(true)
-	mount.cache.PrepareImposedSize(&attributes, mount.beginLockedCall(request))
+	mount.cache.PrepareImposedSize(&attributes, call)
 	time.Sleep(mount.cache.GetChangeDelay(&attributes))
 	grant := mount.cache.BeginGrant()
 	grant.AddInode(fragment.RootID, &attributes)

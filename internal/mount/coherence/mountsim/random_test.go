@@ -24,6 +24,7 @@ var (
 func TestMain(m *testing.M) {
 	runtime.GOMAXPROCS(1)  // Goroutines that become runnable at one instant then run in a fixed order, unless the runtime preempts one.
 	debug.SetGCPercent(-1) // runSimulation collects between two runs, because a collection preempts goroutines.
+	debug.SetMemoryLimit(1 << 30)
 	os.Exit(m.Run())
 }
 
@@ -66,6 +67,20 @@ var workloads = map[string]workload{
 	"links": {
 		handles: []kernelcache.HandleKind{readOnly, writeOnly},
 		threads: [][]operation{{(*sim).linkAndUnlink}, {(*sim).overwrite}, {(*sim).load}, attributeReads, remoteChanges},
+	},
+	"mixed": {
+		handles: []kernelcache.HandleKind{appending, readOnly},
+		threads: [][]operation{
+			{(*sim).append, (*sim).overwrite, (*sim).allocate, (*sim).changeMode}, {(*sim).append, (*sim).linkAndUnlink, (*sim).allocate},
+			{(*sim).store, (*sim).load}, {(*sim).splice}, attributeReads, append([]operation{(*sim).readRemotely}, remoteChanges...),
+		},
+	},
+	"local": {
+		handles: []kernelcache.HandleKind{appending, readOnly},
+		threads: [][]operation{
+			{(*sim).append, (*sim).truncate, (*sim).allocate, (*sim).changeMode}, {(*sim).append, (*sim).linkAndUnlink, (*sim).truncate},
+			{(*sim).load}, {(*sim).splice}, attributeReads,
+		},
 	},
 	"opens": {threads: openingThreads},
 	"locked": {
