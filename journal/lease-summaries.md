@@ -27,9 +27,19 @@ So every leader with registered mounts logs one entry that ends all, before its 
 **Quiet** is judged for the whole mount, by a flag in its heartbeats. A scene load often leaves one shard alone for a second, and would otherwise pay its commit several times.
 A mount that alternates between work and pauses has its delay multiplied by 4 each time.
 
+## A mount that hangs at another site
+
+Five of six mounts are remote, and a peer acknowledged a new owner's reset only when all its mounts had. This needs no log: the peer is alive, and knows which recalls are open.
+After 50 ms it sends their summary, and the full acknowledgement follows as before.
+
+## A wrong guess
+
+The first run of `bench farm` still stalled for 3.5 s. I suspected a second failover. The summary was there, and had the directory: the shot's working sets name the frames' directories,
+so a client that only read the shot had leased them by prefetching. The stage now uses a reader of another tree. A hung machine of the same job still delays that job's saves.
+
 ## What remains
 
 - A mount that is sending requests, and hangs within about a second of a failover, has no summary.
-- A peer acknowledges a new owner's reset only when all its mounts have, so a mount that hangs at another site still delays that shard for 3 s.
+- A second failover within 3 s finds no summary, because the first has ended them all.
 
 **Tests.** `TestNewLeaderDoesNotWaitForAHungReaderOfOtherFiles`, `TestNewLeaderWaitsForTheLeasesInASummary`, `TestLeaseAfterASummaryEndsIt`, two variants of `spec/lease.pml`, and the stage `hung-reader` of `bench farm`.

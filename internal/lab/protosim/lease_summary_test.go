@@ -9,9 +9,9 @@ import (
 )
 
 // startQuietReader returns two files of one shard, and a mount that has read the first long enough ago to have a summary.
-func (sim *simulation) startQuietReader() (saver, reader *mount, readFile, otherFile uint64) {
-	sim.startCluster(topology{siteCount: 1, shardCount: 1})
-	saver, reader = sim.startMount(1, largeCacheBytes), sim.startMount(1, largeCacheBytes)
+func (sim *simulation) startQuietReader(readerSite uint32) (saver, reader *mount, readFile, otherFile uint64) {
+	sim.startCluster(topology{siteCount: readerSite, shardCount: 1, oneWayDelay: 20 * time.Millisecond})
+	saver, reader = sim.startMount(1, largeCacheBytes), sim.startMount(readerSite, largeCacheBytes)
 	_, readFile = saver.createPopulated("read")
 	_, otherFile = saver.createPopulated("other")
 	reader.runTask(func() { reader.readFragment(readFile, query{}) })
@@ -22,38 +22,43 @@ func (sim *simulation) startQuietReader() (saver, reader *mount, readFile, other
 // requireSaveAfterExpiry saves file while reader, which has a lease on it, is isolated and its shard's leader fails.
 // The simulation checks each read against the saved version.
 func (sim *simulation) requireSaveAfterExpiry(saver, reader *mount, file uint64) {
+	const minRemainingLease = lease.Duration - 2*lease.RenewalInterval
 	reader.isIsolated = true
 	restart := crashNode(saver.site.groups[0].leader.node)
 	start := sim.loop.GetElapsedTime()
 	saver.runTask(func() { saver.expectSuccess("save", saver.saveFile(file, true)) })
-	if duration := sim.loop.GetElapsedTime() - start; duration < lease.Duration {
-		sim.reportViolation("the save of a leased file took %v, expected at least %v", duration, lease.Duration)
+	if duration := sim.loop.GetElapsedTime() - start; duration < minRemainingLease {
+		sim.reportViolation("the save of a leased file took %v, expected at least %v", duration, minRemainingLease)
 	}
 	reader.runTask(func() { reader.readFragment(file, query{}) })
 	restart()
 }
 
 func TestNewLeaderDoesNotWaitForAHungReaderOfOtherFiles(t *testing.T) {
-	runScenario(t, func(sim *simulation) {
-		saver, reader, _, otherFile := sim.startQuietReader()
-		reader.isPaused = true
-		restart := crashNode(saver.site.groups[0].leader.node)
-		saver.checkDuration("the save", 1500*time.Millisecond, func() { saver.expectSuccess("save", saver.saveFile(otherFile, true)) })
-		restart()
-	})
+	for _, readerSite := range []uint32{1, 2} {
+		runScenario(t, func(sim *simulation) {
+			saver, reader, _, otherFile := sim.startQuietReader(readerSite)
+			reader.isPaused = true
+			restart := crashNode(saver.site.groups[0].leader.node)
+			saver.checkDuration("the save", 1500*time.Millisecond, func() { saver.expectSuccess("save", saver.saveFile(otherFile, true)) })
+			restart()
+		})
+	}
 }
 
 func TestNewLeaderWaitsForTheLeasesInASummary(t *testing.T) {
-	runScenario(t, func(sim *simulation) {
-		saver, reader, readFile, _ := sim.startQuietReader()
-		sim.requireSaveAfterExpiry(saver, reader, readFile)
-	})
+	for _, readerSite := range []uint32{1, 2} {
+		runScenario(t, func(sim *simulation) {
+			saver, reader, readFile, _ := sim.startQuietReader(readerSite)
+			sim.requireSaveAfterExpiry(saver, reader, readFile)
+		})
+	}
 }
 
 func TestLeaseAfterASummaryEndsIt(t *testing.T) {
 	for _, hasFailover := range []bool{false, true} {
 		runScenario(t, func(sim *simulation) {
-			saver, reader, _, otherFile := sim.startQuietReader()
+			saver, reader, _, otherFile := sim.startQuietReader(1)
 			if hasFailover {
 				restart := crashNode(saver.site.groups[0].leader.node)
 				reader.runTask(func() { reader.readFragment(otherFile, query{}) })

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -24,6 +25,19 @@ const (
 type Summary []uint32
 
 func hashKey(key uint64) uint32 { return uint32((key ^ key>>32) * 0x9E3779B97F4A7C15 >> 32) }
+
+// NewSummary returns the summary of keys, or nil if they are too many.
+func NewSummary(keys []uint64) Summary {
+	if len(keys) > maxSummaryLength {
+		return nil
+	}
+	summary := make(Summary, len(keys))
+	for index, key := range keys {
+		summary[index] = hashKey(key)
+	}
+	slices.Sort(summary)
+	return summary
+}
 
 // MayContainAny is false only if the holder has no lease on any of keys.
 func (summary Summary) MayContainAny(keys []uint64) bool {
@@ -56,19 +70,11 @@ func (table *Table) ListQuietMounts(now clock.Instant) (quiet []*Session) {
 	return quiet
 }
 
-// Summarize stops the grants to the holder of session until DropSummary.
+// Summarize takes a session of ListQuietMounts, and stops the grants to its holder until DropSummary.
 func (table *Table) Summarize(session *Session) Summary {
 	table.summarized[session.Holder] = true
 	delete(table.unsummarized, session)
-	summary := make(Summary, 0, len(session.leases)+len(session.recalls))
-	for key := range session.leases {
-		summary = append(summary, hashKey(key))
-	}
-	for key := range session.recalls {
-		summary = append(summary, hashKey(key))
-	}
-	slices.Sort(summary)
-	return summary
+	return NewSummary(slices.AppendSeq(slices.Collect(maps.Keys(session.leases)), maps.Keys(session.recalls)))
 }
 
 // DropSummary must follow the commit of a log entry that ends the summary of holder, if it has one.

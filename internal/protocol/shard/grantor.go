@@ -115,7 +115,7 @@ func (grantor *grantor) attachSession(reply *pb.Reply, session *lease.Session, r
 
 func (grantor *grantor) receiveRecallAck(holder lease.Holder, ack *pb.RecallAck) {
 	if len(ack.GetRecalls()) == 0 && ack.GetSession() == lease.GetFirstSession(grantor.config.Term) {
-		grantor.registry.receiveResetAck(holder)
+		grantor.registry.receiveResetAck(holder, ack)
 	}
 	for _, id := range grantor.table.Acknowledge(holder, ack) {
 		grantor.changed.Notify(id)

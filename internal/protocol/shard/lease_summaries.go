@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"slices"
+	"time"
+
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -12,8 +15,12 @@ import (
 // Invariant: a mount has no lease outside its latest summary in the log, unless a later entry has ended that summary.
 // A ChangeHolderRegistry ends that of its mount, and each leader ends all before its first grant.
 
-// maxSummaryBatchLength bounds the hashes of one command.
-const maxSummaryBatchLength = 1 << 16
+const (
+	// maxSummaryBatchLength bounds the hashes of one command.
+	maxSummaryBatchLength = 1 << 16
+	// remainingLeaseDelay is longer than the recall of a healthy mount.
+	remainingLeaseDelay = 50 * time.Millisecond
+)
 
 // runSummaries ends the summaries of earlier terms, and then logs those of this one.
 func (registry *holderRegistry) runSummaries() {
@@ -71,7 +78,7 @@ func (registry *holderRegistry) waitForEarlierLeases(keys []uint64, isAwaited fu
 		// The resets are sent in the order of the holders, so waiting for the last one needs few passes.
 		var last lease.Holder
 		for holder := range registry.unrecoveredHolders {
-			summary, hasSummary := registry.earlierSummaries[holder.Mount]
+			summary, hasSummary := registry.earlierSummaries[holder]
 			if holder.Compare(last) > 0 && isAwaited(holder) && (!hasSummary || summary.MayContainAny(keys)) {
 				last = holder
 			}
@@ -80,6 +87,28 @@ func (registry *holderRegistry) waitForEarlierLeases(keys []uint64, isAwaited fu
 			return
 		}
 		registry.holderRecovered.Wait(registry.scheduler, last, task.Never)
+	}
+}
+
+// reportRemainingLeases follows the reset of session by the new leader at site, and this site's recall of ids. If a mount
+// is slow to acknowledge, it tells that leader what the mount has, so that only those changes wait for it. The mounts'
+// leases of this shard's earlier terms must have ended.
+func (proxy *siteCache) reportRemainingLeases(site uint32, session uint64, ids []uint64) {
+	proxy.scheduler.Sleep(remainingLeaseDelay)
+	proxy.waitForLeaderLease()
+	now := proxy.env.Now()
+	remaining := slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return proxy.table.GetRecallDeadline(id) <= now })
+	if summary := lease.NewSummary(remaining); len(summary) > 0 {
+		ack := &pb.RecallAck{Session: session, RemainingHashes: summary}
+		proxy.sendOneWay(proxy.getPeerAddress(site), &pb.Message{Body: &pb.Message_RecallAck{RecallAck: ack}})
+	}
+}
+
+// narrowEarlierLeases may get a peer's reports in any order, because each has all that remained at its time.
+func (registry *holderRegistry) narrowEarlierLeases(peer lease.Holder, remaining lease.Summary) {
+	if registry.unrecoveredHolders[peer] != 0 && slices.IsSorted(remaining) {
+		registry.earlierSummaries[peer] = remaining
+		registry.holderRecovered.Notify(peer)
 	}
 }
 

@@ -127,6 +127,7 @@ func (proxy *siteCache) propagateRecalls(site uint32, session uint64, invalidati
 		// new leaders wait for each other's acknowledgement until the leases expire.
 		if isReset {
 			proxy.registry.waitForMountRecovery()
+			proxy.scheduler.Go(func() { proxy.reportRemainingLeases(site, session, ids) })
 		} else {
 			proxy.registry.waitForEarlierLeases(ids, isMount)
 		}

@@ -36,8 +36,8 @@ type holderRegistry struct {
 	// holderRecovered is notified for each holder that leaves unrecoveredHolders, and recovered for the last.
 	holderRecovered task.SignalMap[lease.Holder]
 	recovered       task.Signal
-	// earlierSummaries has, by mount, what some of those holders can have leased.
-	earlierSummaries map[uint64]lease.Summary
+	// earlierSummaries has what some of those holders can have leased.
+	earlierSummaries map[lease.Holder]lease.Summary
 	// areEarlierSummariesEnded permits grants to mounts.
 	areEarlierSummariesEnded bool
 	earlierSummariesEnded    task.Signal
@@ -100,7 +100,11 @@ func (registry *holderRegistry) waitForMountRecovery() {
 
 // receiveResetAck opens the session of a mount at once. The mount is in use, and would otherwise leave the registry
 // and return to it, which costs two log entries.
-func (registry *holderRegistry) receiveResetAck(holder lease.Holder) {
+func (registry *holderRegistry) receiveResetAck(holder lease.Holder, ack *pb.RecallAck) {
+	if len(ack.RemainingHashes) > 0 {
+		registry.narrowEarlierLeases(holder, ack.RemainingHashes)
+		return
+	}
 	if holder.Mount != 0 && registry.unrecoveredHolders[holder] != 0 {
 		registry.table.OpenSession(holder, registry.env.Now())
 	}
@@ -111,7 +115,7 @@ func (registry *holderRegistry) markReset(holder lease.Holder) {
 	if registry.unrecoveredHolders[holder] == 0 {
 		return
 	}
-	delete(registry.earlierSummaries, holder.Mount)
+	delete(registry.earlierSummaries, holder)
 	registry.holderRecovered.Notify(holder)
 	if delete(registry.unrecoveredHolders, holder); len(registry.unrecoveredHolders) == 0 {
 		registry.recovered.Notify()
@@ -191,7 +195,10 @@ func (registry *holderRegistry) isChanging(holder lease.Holder) bool {
 
 // loadHolders reads the holders of earlier terms.
 func (registry *holderRegistry) loadHolders() {
-	registry.earlierSummaries, registry.areEarlierSummariesEnded = maps.Clone(registry.config.LeaseEnds.summaries), true
+	registry.earlierSummaries, registry.areEarlierSummariesEnded = map[lease.Holder]lease.Summary{}, true
+	for mount, summary := range registry.config.LeaseEnds.summaries {
+		registry.earlierSummaries[lease.Holder{Site: registry.config.Site, Mount: mount}] = summary
+	}
 	registry.config.LeaseEnds.summaries = nil // The replica keeps changing its map.
 	registry.view.ScanHolderRegistry(func(site uint32, mount uint64) {
 		holder := lease.Holder{Site: site, Mount: mount}

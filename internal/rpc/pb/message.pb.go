@@ -3848,11 +3848,14 @@ func (x *Recalls) GetRecalls() []*LeaseSerial {
 }
 
 type RecallAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Recalls       []*LeaseSerial         `protobuf:"bytes,2,rep,name=recalls,proto3" json:"recalls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Recalls []*LeaseSerial         `protobuf:"bytes,2,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	// remaining_hashes, if not empty, limits the acknowledgement of a reset: the sender's mounts may still use leases of earlier
+	// terms on this lease.Summary.
+	RemainingHashes []uint32 `protobuf:"fixed32,140,rep,packed,name=remaining_hashes,json=remainingHashes,proto3" json:"remaining_hashes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecallAck) Reset() {
@@ -3895,6 +3898,13 @@ func (x *RecallAck) GetSession() uint64 {
 func (x *RecallAck) GetRecalls() []*LeaseSerial {
 	if x != nil {
 		return x.Recalls
+	}
+	return nil
+}
+
+func (x *RecallAck) GetRemainingHashes() []uint32 {
+	if x != nil {
+		return x.RemainingHashes
 	}
 	return nil
 }
@@ -5864,10 +5874,11 @@ const file_message_proto_rawDesc = "" +
 	"durationNs\"R\n" +
 	"\aRecalls\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12-\n" +
-	"\arecalls\x18\x02 \x03(\v2\x13.roamfs.LeaseSerialR\arecalls\"T\n" +
+	"\arecalls\x18\x02 \x03(\v2\x13.roamfs.LeaseSerialR\arecalls\"\x80\x01\n" +
 	"\tRecallAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12-\n" +
-	"\arecalls\x18\x02 \x03(\v2\x13.roamfs.LeaseSerialR\arecalls\"\x83\x01\n" +
+	"\arecalls\x18\x02 \x03(\v2\x13.roamfs.LeaseSerialR\arecalls\x12*\n" +
+	"\x10remaining_hashes\x18\x8c\x01 \x03(\aR\x0fremainingHashes\"\x83\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12#\n" +
