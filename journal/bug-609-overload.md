@@ -66,6 +66,11 @@ So this load is still refused, and the gain of the final rule is not established
 On 3 cores, a node has 5% of a core, of which an idle one needs over 3%. Raft's heartbeats are then late, leaders change, and shards have none for seconds. One run had 10,815 refusals before, and one with most of the fixes had 1,221 and a fence.
 Longer election timeouts would delay each real failover beyond the 4 s after which its calls are refused.
 
+## A farm's load
+
+With [one heartbeat per node](node-heartbeats.md), renewals no longer wait in a shard's queue unless the mount has a request there. 1,000 clients with 4,000 saving threads on 32 shared cores got no refusal in three runs.
+600 clients that started at once on five starved cores were refused while their [handshakes](site-restart.md) waited; with the wait bounded, 500 were not. The load with 36 nodes above was not compared.
+
 **Left to try.** A peer learns nothing of a leader that is elected but still applies its log. Nodes also return leaderships to the preferred node during an overload.
 
 **Tests.** `TestRequestWaitsWhileTheNodeOfItsLeaderRuns`, `TestRequestWaitsForAnElectedLeaderThatAppliesItsLog`, `TestPeerIsReachableWhileHeartbeatsWaitInItsQueue`, `TestMountThatAnswersLateKeepsItsWriteLease`, `TestNodeKeepsTheConnectionOfAStalledMount`.

@@ -34,3 +34,20 @@ A client cannot tell that wait from a paused node, whose kernel accepts connecti
 | A longer interval between dials | A refused dial is cheap, and the interval adds directly to the restart. |
 
 **Cost.** For up to a minute after a shard was silent for 1.2 s, a scene that the mount had cached from its own site is revalidated one file at a time.
+
+## With 1,000 clients
+
+`bench farm` on 32 idle cores. The first two runs precede the spread of the reloads and the bound on the queue, which had a quarter of the cores. [docs/scale.md](../docs/scale.md#a-farm-on-one-machine) has the last two.
+
+| Run | Restart | Node kill | A quarter vanish | Idle cores |
+|---|---|---|---|---|
+| First | 4.9 s | 0.62 s | 6.8 s, in the storm of reloads and after the overload | 2.0 |
+| Second | 5.1 s | | | 2.4 |
+| Third | 6.4 s | 1.5 s | 3.1 s | 1.8 |
+| Fourth | 5.5 s | 0.98 s | 3.1 s | 1.5 |
+
+The restart and the node kill were faster in the first two. I could not run again to tell whether the host, the queue's bound or other changes in between did that.
+The last two also run the overload after the vanishing, and measure the idle nodes 10 s after the load instead of 3 s, with heartbeats aligned to 250 ms. A fifth run, of four stages, hit its limit of 85 s and gave no figures.
+The program before all this did not finish four stages within 130 s.
+
+**Left to try.** One connection per node until the leaders are known, which halves the first handshakes. For the idle cost, a cache of each mount's sessions at the node, and a longer lease for a mount without calls.
