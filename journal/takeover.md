@@ -74,6 +74,8 @@ A tree that has moved whole is lost with its new site, like anything else that t
 A first return now waits 20 s instead of 4 minutes, so that a wrong guess is cheap to undo. A second one waits 16 minutes. `bench ping-pong` at full size, on 4 busy cores:
 51,237 handoffs while settling, then 8, and takeovers in 32 to 103 s. Before, it had 48,715, 770, and 34 to 122 s.
 
+`pointer-storm` and `split-ownership` kept all promises at full size. They ran at the same time on those cores, and missed three and four of their targets for time, which were not measured on an idle machine.
+
 ## Not done
 - Bytes that the destination has cached count like others. The owner does not know of them, and the site cache has no query for that.
 - A hard link to a file of a library that a third site uses still crosses the WAN, because the file stays.
