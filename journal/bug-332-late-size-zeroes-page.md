@@ -59,3 +59,5 @@ sleeps outside `truncate_pagecache`, has exited, or has run for 1 ms. The model 
 **Cost.** Nothing for an unchanged size. Otherwise one record, and a read of `/proc` if another thread opens the file or more than four records collect. A page fault beside such a stall can get `SIGBUS` (336): 3 of those 600 runs did.
 
 **What remains.** An untraceable thread shows no state, and the model still loses a store with one. Run time is no proof on a hypervisor that hides its pauses. A CREATE is not recorded, and an own extension keeps the padded page that the late truncation zeroes.
+The model also lost a store into the range that a stalled `fallocate` of the same mount was adding (`mixed/paused`, seed 95, 1 of 150 runs): the mount raises the size early, and that call then truncates the new range.
+A fix must drop the padded page at an extension and withhold those pages until the call has ended. That was not built, because the call itself waits for their READ, which would then have to fail.
