@@ -38,3 +38,6 @@ The choice seemed to be between the new mode and the link count. But only a `sta
 | New permissions for a call that `/proc` does not tell | It is stored as before, so `link` can still fail. |
 
 [The model](coherence-model.md) had `ENOENT` in 5 of 600 runs before, and in 0 of 1,200 after. The cost is one read of the thread's stack, only for new permissions.
+
+The first version failed `pending_unlink_keeps_old_mode.py` in 1 of 3 runs. By the code, it began the wait for the inode's lock, whose lookup makes the kernel ignore the reply with the new mode. No such wait begins now once
+a reply has had new permissions (`TestPermissionCheckWithANewModeIsStoredDuringAnUnlink`). A concurrent `stat` can still void that reply; no script shows it.

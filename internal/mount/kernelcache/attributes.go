@@ -114,7 +114,7 @@ func (cache *Cache) BeginUnlink(id uint64, thread uint32) (call *LockedCall) {
 		node.sent.unlinkedUntil = getNow().addDuration(contentionDuration)
 		if node.sent.repliedLinkCount > 1 && !fragment.IsDirectory(id) {
 			call = &LockedCall{thread: procfs.Thread(thread)}
-			node.sent.unlink = &pendingUnlink{call, node.sent.repliedLinkCount, node.sent.permissions.mode&syscall.S_IFMT == syscall.S_IFREG}
+			node.sent.unlink = &pendingUnlink{call: call, linkCount: node.sent.repliedLinkCount, isRegular: node.sent.permissions.mode&syscall.S_IFMT == syscall.S_IFREG}
 		}
 	})
 	return call
@@ -126,6 +126,8 @@ type pendingUnlink struct {
 	linkCount uint32
 	// isRegular states that Backend.UseInode can take the file's lock. For any other type, only the thread's progress shows the end of call.
 	isRegular bool
+	// hasNewPermissions states that a reply during call has had permissions that the kernel may lack.
+	hasNewPermissions bool
 }
 
 // findOvertakenUnlink returns the unlink whose name the link count of attributes lacks, if the kernel may store that before it subtracts the name.
@@ -168,17 +170,19 @@ const (
 	ignoreLinkCount
 )
 
-var unlinkOrders = map[CallKind]unlinkOrder{CallUnknown: storeLinkCount, CallPermissionCheck: keepLinkCount, CallStat: ignoreLinkCount}
-
 func (grant *Grant) chooseUnlinkOrder(file uint64, unlink *pendingUnlink, attributes *volume.Attributes) unlinkOrder {
-	var mayLackPermissions bool
-	grant.cache.updateNode(file, func(node *node) { mayLackPermissions = node.sent.mayLackPermissions(attributes) })
+	var hasNewPermissions bool
+	grant.cache.updateNode(file, func(node *node) {
+		// The kernel can have ignored the earlier replies with them, and the unlink can wait for the end of a cut.
+		unlink.hasNewPermissions = unlink.hasNewPermissions || node.sent.mayLackPermissions(attributes)
+		hasNewPermissions = unlink.hasNewPermissions
+	})
 	switch {
-	case grant.cache.checkUnlinkEnd(file, unlink):
+	case grant.cache.checkUnlinkEnd(file, unlink, !hasNewPermissions):
 		return storeLinkCount
 	case !grant.showsLinkCount:
 		return keepLinkCount
-	case !mayLackPermissions:
+	case !hasNewPermissions:
 		return ignoreLinkCount
 	case grant.readCallKind == nil:
 		return storeLinkCount
@@ -186,16 +190,21 @@ func (grant *Grant) chooseUnlinkOrder(file uint64, unlink *pendingUnlink, attrib
 	return unlinkOrders[grant.readCallKind()]
 }
 
+var unlinkOrders = map[CallKind]unlinkOrder{CallUnknown: storeLinkCount, CallPermissionCheck: keepLinkCount, CallStat: ignoreLinkCount}
+
 // checkUnlinkEnd reports whether the kernel is known to have subtracted unlink. It does that under the inode's lock, so taking
-// the lock proves it. That runs in the background, because the caller of the reply can hold the lock.
-func (cache *Cache) checkUnlinkEnd(file uint64, unlink *pendingUnlink) bool {
+// the lock proves it. That runs in the background, because the caller of the reply can hold the lock. It makes the kernel
+// ignore the outstanding replies, so mayTakeLock must be false while one of those may have new permissions.
+func (cache *Cache) checkUnlinkEnd(file uint64, unlink *pendingUnlink, mayTakeLock bool) bool {
 	call := unlink.call
 	if !unlink.isRegular {
 		return !call.isStalled()
 	} else if call.checkEnd() {
 		return true
 	}
-	call.lockWait.Do(func() { go cache.waitForUnlink(file, call) })
+	if mayTakeLock {
+		call.lockWait.Do(func() { go cache.waitForUnlink(file, call) })
+	}
 	return false
 }
 

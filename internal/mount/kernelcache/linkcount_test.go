@@ -104,3 +104,25 @@ func TestLookupOfTheSizeIsStoredWhileTheEndOfAnUnlinkIsUnknown(t *testing.T) {
 		}
 	}
 }
+
+// The lookup that precedes the wait for the inode's lock would make the kernel ignore the reply.
+func TestPermissionCheckWithANewModeIsStoredDuringAnUnlink(t *testing.T) {
+	file := openLeasedFile(100)
+	attributes, grant := file.buildAttributes(), file.cache.BeginGrant()
+	attributes.LinkCount = 2
+	grant.AddAttributes(file.id, &attributes)
+	call := file.cache.BeginUnlink(file.id, 0)
+	attributes.Mode |= 0o700
+	for range 2 {
+		grant, attributes.LinkCount = file.cache.BeginGrant(), 1
+		grant.showsLinkCount, grant.readCallKind = true, func() CallKind { return CallPermissionCheck }
+		if grant.AddAttributes(file.id, &attributes); grant.IsIgnored() || attributes.LinkCount != 2 {
+			t.Errorf("IsIgnored is %t and the link count is %d, expected false and 2", grant.IsIgnored(), attributes.LinkCount)
+		}
+		file.cache.updateNode(file.id, func(node *node) { node.sent.permissionsSettleAt = 0 })
+	}
+	hasLockWait := true
+	if call.lockWait.Do(func() { hasLockWait = false }); hasLockWait {
+		t.Error("a wait for the inode's lock has begun, expected none")
+	}
+}
