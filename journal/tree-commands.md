@@ -35,6 +35,16 @@ Most of coreutils' order is invisible, so directories are processed concurrently
 before it reads it, `chown` skips one that it cannot read, and `rm` does not report the ancestors of a failure. `chmod` waits for a directory's
 change only if that alters the caller's own access, so the usual case needs no round trip for each level. `rm` needs one for each level.
 
+## Speed
+Single runs of `roamfs bench moves --scale 0.25` at 150 ms, with both sites on three shared cores:
+
+| Tree | `chmod -R`, entries/s | `rm -r`, entries/s |
+|---|---|---|
+| 25,000 files in 1,111 directories | 10,900 | 6,900 |
+| 5,000 files in 4,421 directories | 5,000 | 2,600 |
+
+Each `rmdir` is still a transaction between two shards, so removals are slower the more directories a tree has.
+
 ## Tests
 `TestTreeCommandsAgreeWithCoreutils` compares trees, messages and exit status with a local disk, for root and a user. `TestModeChangeAgreesWithCoreutils`
 does that for 600 modes. `TestRandomChangeBatches` runs batches under all faults of the seeded simulation.
