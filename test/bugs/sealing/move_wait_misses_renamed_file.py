@@ -2,7 +2,8 @@
 
 While tokyo's command walks the shot, an artist at vancouver renames a saved file from a directory that the walk has not
 reached into one that it has passed. The command never sees the file. After the documented decommissioning of
-vancouver (move, stop, `site remove`), the file is lost. The chain of directories only makes the timing repeatable.
+vancouver (move, stop, `site remove`), the file is lost. The chain of directories only makes the timing repeatable:
+its owners alternate, because a site walks its own part in one round trip.
 
 --hold runs `hold --at tokyo` instead, which leaves the file without a hold. --control renames the file before the command.
 """
@@ -15,6 +16,10 @@ def check_move(simulation):
     vancouver, tokyo = simulation.get_mount_path("vancouver"), simulation.get_mount_path("tokyo")
     deep_directory = f"{vancouver}/shot" + "/work" * DEPTH
     os.makedirs(deep_directory)
+    simulation.run_command("link", "vancouver", "tokyo", "--rtt", "2ms")
+    for depth in range(1, DEPTH + 1):
+        require_roamfs("move", f"{vancouver}/shot" + "/work" * depth, "--to", "tokyo" if depth % 2 else "vancouver", "--wait")
+    simulation.run_command("link", "vancouver", "tokyo", "--rtt", "150ms")
     content = os.urandom(200_000)
     write_file(f"{deep_directory}/frame", content)
     source, target = os.open(deep_directory, os.O_RDONLY), os.open(f"{vancouver}/shot", os.O_RDONLY)
