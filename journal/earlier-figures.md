@@ -345,3 +345,7 @@ At full size, with each command's defaults, on idle VMs.
 | | | The p99 of unrelated traffic rises 2.81x, 1.93x and 2.36x at Tokyo, to 27 to 37 ms, and 1.18x to 1.80x at London. On another VM, `b8319d9` had 0.86x, 2.59x and 1.17x at Tokyo. | **missed** twice: the limit is 2x |
 | | `0a6d264`, 8, four | The repair takes 3.5 to 4.0 s, against 4.6 and 5.1 s at `b8319d9`. Storing has since been delayed by 0.6 s. | met |
 | | | The machine is saturated, and that p99 rises to 0.5 to 0.7 s at Tokyo, against 0.2 s at `b8319d9`. | **missed** |
+
+## Loading a scene at c6578083
+Medians of seeds 7101 to 7103 on 32 idle cores, with the local disk at 0.85 s: handover 3.93 s and 208 MB, unseen 5.76 s and 556 MB, sibling 4.91 s and 375 MB,
+second mount 3.01 s, warm 2.96 s. Writing the library took 34.5 s.

@@ -33,3 +33,4 @@ A hint in the reply would come too late, because read-ahead asks for a whole ext
 
 The target of 0.2 CPU seconds per client is missed. In a profile of the site-cached launch, 37% is encrypting and writing to sockets, 18% the
 shards' replies, of which more than half is copying small files into messages, and 14% reading and verifying extents.
+With 64 clients on 32 idle cores, one run gave 0.84 and 0.52 CPU seconds per client, and 1.15 and 1.13 for the bytes of the busiest node.
