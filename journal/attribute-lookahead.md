@@ -46,3 +46,7 @@ Warm load on five cores of a busy machine, with two workers, alternating:
 | Before | 0.29, 0.28, 0.29 | 0.34, 0.22, 0.24 | 81,500 to 81,900 |
 | After | 0.19, 0.25, 0.22 | 0.17, 0.23, 0.21 | 82,300 to 83,400 |
 | Local disk | 0.18, 0.18, 0.14 | 0.15, 0.14, 0.13 | |
+
+With the library sealed, on the same cores, the difference was within the noise: 1.21, 1.08 and 1.05 s with it, and 1.51 and 0.98 s without, beside 0.57 to 0.87 s on the local disk.
+That load still sends 10,800 requests. By the counts of an ordinary load, about 6,000 are the OPEN and RELEASE of each file, which only a whole mount can do without. Most others should be the lookups
+of the ordinary directories and links above the versions, and the attributes of the sealed roots. The sealed load was not measured on idle cores.
