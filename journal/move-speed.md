@@ -44,7 +44,8 @@ That alone gained nothing. On an idle VM of 32 cores with a link of 10 Gbit/s, 2
 
 The first guess was the pacer's ramp from its initial 1 Gbit/s. Three cores cannot carry more than that, so the test scaled both down: an initial rate of 70 Mbit/s on a link of 700.
 The estimate was right after 1.3 s, so that guess was wrong. But the reader stayed at 373 Mbit/s: a mount got estimates only with metadata, and kept
-the one from its `open`. With a refresh during long reads, those 512 MiB took 8.4 s instead of 11.5 s.
+the one from its `open`. With a refresh during long reads, those 512 MiB took 8.4 s instead of 11.5 s. On the idle VM, the reader of 2 GiB rose from 1.6 to 3.9 Gbit/s, in one run each.
+The ramps of the pacer and of the read-ahead are part of its 4.4 s.
 
 The cause for moves is not established. A moved byte costs about 20 CPU-s per GB over all six nodes, in five TLS hops, checksums and four writes, of which that to the site cache is
 discarded at once. All its replicas share one disk in a simulation, and each node writes moved extents through one lane, to protect saves. Those two are the next to test.
