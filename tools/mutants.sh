@@ -28,7 +28,7 @@ check_mutant() {
 run_mutant() {
   local name=$1 test=$2 pattern=$3 work_directory=$work_directory/$1 output violation
   write_overlay "${@:4}"
-  output=$(go test -overlay "$work_directory/overlay.json" -vet=off -v "${package:?}" -run "$test" -seeds 2000 -stop-at-violation 2>&1) || true
+  output=$(go test -overlay "$work_directory/overlay.json" -vet=off -v "${package:?}" -run "$test" -seeds 2000 -stop-at-violation "$pattern" 2>&1) || true
   if ! violation=$(grep -m 1 -E "$pattern" <<<"$output"); then
     printf '%s: %s did not report /%s/:\n%s\n' "$name" "$test" "$pattern" "$output" >&2
     return 1

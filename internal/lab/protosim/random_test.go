@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -20,10 +21,10 @@ import (
 )
 
 var (
-	seedCount        = flag.Uint64("seeds", 200, "number of seeds that TestRandomRuns runs")
-	firstSeed        = flag.Uint64("seed", 1, "first seed")
-	stopsAtViolation = flag.Bool("stop-at-violation", false, "start no further run of a test after a violation, and exit 20 s later")
-	isTraced         = flag.Bool("trace-events", false, "print every message, command and fault; use it with -seeds 1")
+	seedCount   = flag.Uint64("seeds", 200, "number of seeds that TestRandomRuns runs")
+	firstSeed   = flag.Uint64("seed", 1, "first seed")
+	stopPattern = flag.String("stop-at-violation", "", "start no further run of a test after a violation that matches this regular expression, and exit 20 s later")
+	isTraced    = flag.Bool("trace-events", false, "print every message, command and fault; use it with -seeds 1")
 )
 
 // refusalLimit is the promised time within which a request that needs an unreachable site fails.
@@ -184,17 +185,18 @@ func runInParallel(t *testing.T, count uint64, run func(index uint64) error) {
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range count {
 		runs.Go(func() error {
-			if failed.Err() != nil && *stopsAtViolation {
+			if failed.Err() != nil {
 				return nil
 			}
 			err := run(index)
 			if err != nil {
 				t.Error(err)
 			}
-			if err != nil && *stopsAtViolation {
-				// A mutant can make another run loop for minutes.
-				time.AfterFunc(20*time.Second, func() { os.Exit(1) })
+			if err == nil || *stopPattern == "" || !regexp.MustCompile(*stopPattern).MatchString(err.Error()) {
+				return nil
 			}
+			// A mutant can make another run loop for minutes.
+			time.AfterFunc(20*time.Second, func() { os.Exit(1) })
 			return err
 		})
 	}

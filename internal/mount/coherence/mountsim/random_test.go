@@ -4,6 +4,7 @@ import (
 	"flag"
 	"maps"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -15,10 +16,10 @@ import (
 )
 
 var (
-	firstSeed             = flag.Uint64("first-seed", 1, "the first seed of each workload")
-	seedCount             = flag.Uint64("seeds", 20, "the number of seeds of each workload and machine")
-	isStoppingAtViolation = flag.Bool("stop-at-violation", false, "end a workload at its first seed that fails")
-	isTracing             = flag.Bool("trace", false, "print each step of the kernel and of the owner")
+	firstSeed   = flag.Uint64("first-seed", 1, "the first seed of each workload")
+	seedCount   = flag.Uint64("seeds", 20, "the number of seeds of each workload and machine")
+	stopPattern = flag.String("stop-at-violation", "", "end a workload at its first violation that matches this regular expression")
+	isTracing   = flag.Bool("trace", false, "print each step of the kernel and of the owner")
 )
 
 func TestMain(m *testing.M) {
@@ -130,12 +131,12 @@ func checkSeeds(t *testing.T, load workload, machine machine) {
 		for _, found := range sim.violations {
 			if !slices.Contains(machine.knownKinds, found.kind) {
 				t.Errorf("seed %d: %s", seed, found.message)
+				if *stopPattern != "" && regexp.MustCompile(*stopPattern).MatchString(found.message) {
+					return
+				}
 				break
 			}
 			knownCounts[found.kind]++
-		}
-		if t.Failed() && *isStoppingAtViolation {
-			return
 		}
 	}
 	t.Logf("%d calls, with these known violations: %v", callCount, knownCounts)
