@@ -9,9 +9,9 @@ import (
 )
 
 // A probe of the pin holders in each attempt lets competing renames pass the same checks and then abort each other.
-// The renames of a run overlap closely enough to share probes for about one seed in three. Without sharing, they do for none.
+// The renames of a run overlap closely enough to share probes for 55 of the first 120 seeds. Without sharing, they do for none.
 func TestContendedDirectoryRenamesShareProbes(t *testing.T) {
-	const runCount = 40
+	const runCount, minSharingRunCount = 40, 10
 	sharingRunCount := 0
 	scenario := func(sim *simulation) {
 		started := newFixture(sim)
@@ -56,7 +56,7 @@ func TestContendedDirectoryRenamesShareProbes(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
-	if sharingRunCount < 2 {
-		t.Errorf("%d of %d runs sent probes for at most two thirds of their requests, expected at least 2", sharingRunCount, runCount)
+	if sharingRunCount < minSharingRunCount {
+		t.Errorf("%d of %d runs sent probes for at most two thirds of their requests, expected at least %d", sharingRunCount, runCount, minSharingRunCount)
 	}
 }
