@@ -38,7 +38,10 @@ Two runs of 28 groups of 20 seeds differed in 10 groups.
 
 The first checker reported an early end of file in 10 of 200 runs. That was its own error: a call may miss an extension of its own mount until that has returned or another call has seen it.
 
-Eleven mutants are caught, most by their first 30 seeds. One had seemed caught by a violation that the unchanged code has too, so the seed of a catch must also be run without the mutant. One that keeps the padded page through an own append gave no zeros in 342 seeds without stalls, because the kernel and `Write.Finish` drop that page too. It was removed.
+Twelve mutants are caught, most by their first 30 seeds. One had seemed caught by a violation that the unchanged code has too, so the seed of a catch must also be run without the mutant. One that keeps the padded page through an own append gave no zeros in 342 seeds without stalls, because the kernel and `Write.Finish` drop that page too, so it seemed harmless.
+It loses data or returns zeros in 2 to 4 of 2,000 seeds on each of `idle` and `busy`, where the unchanged code has no violation.
+
+The unchanged code fails seed 1524 of `appends/starved`: a late store lowers the kernel's size, and a page fault finds the end of the file early. `imposed-size-ignored` accepts that violation, but is caught by seed 77, which the unchanged code passes.
 
 ## What has no fix
 

@@ -22,6 +22,11 @@ check_mutant ignored-lookup-trusted RandomRuns/readers/idle 'zeros from splice|v
 check_mutant stalled-lookup-trusted RandomRuns/truncations/starved 'zeros from splice' \
   mount/kernelcache/lowering.go '!status.IsRunnable() && !status.IsInterruptible()' 'status != "x"'
 
+# About one seed in 600 shows this one, so it gets the seeds of two machines.
+check_mutant padding-kept-at-append 'RandomRuns/appends/(busy|idle)' 'zeros|lost data' \
+  mount/coherence/pages.go 'selectIf(hadPadding, DropPages|ReportPaddingDrop)' 'selectIf(hadPadding, 0)' \
+  mount/kernelcache/write.go 'mustDrop = pages.mayHaveOldPages() &&' 'mustDrop = false &&'
+
 check_mutant fill-without-write-lease RandomRuns/stores/idle 'lost data' \
   mount/kernelcache/stores.go 'if !isNeeded {' 'if true {'
 
