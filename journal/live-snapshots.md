@@ -66,7 +66,7 @@ The model also took any `SetAttributes` without a mode for a truncation. Two new
 
 The command lists both trees with 64 threads, and asks for a snapshot of only the differing paths, at the mount's site. Unsealing and renaming that reuses all rules about owners,
 holds and hard links. For `--overwrite`, a file is unchanged if it is the node's source and has its change time; otherwise the attributes and then the bytes are compared.
-An independent tester (a model) found two mistakes in the first version. Equal times alone were taken as proof, but `chmod -R` gives a whole batch one change time. And a link to a directory was followed on both sides,
+An independent test found two mistakes in the first version. Equal times alone were taken as proof, but `chmod -R` gives a whole batch one change time. And a link to a directory was followed on both sides,
 so the restore of `latest` overwrote another version's files.
 
 Restoring nothing into 10,000 files took 17.9, 18.8 and 22.0 s before, and 0.18, 0.10 and 0.10 s after, alternately on those 3 cores. 50 missing files took 0.19 s.

@@ -54,7 +54,7 @@ One node receives all of it, so a disk of 3 TB takes up to 7 hours under constan
 Three ext4 file systems on loop devices, with `EXT4_IOC_SHUTDOWN` as the failure, under 128 KiB saves: the disk was offline after 0.2 and 1.0 s, could be unmounted, was refused as an empty mount point,
 and was online 0.9 s after its return and 0.7 s after a replacement was mounted. No save failed, no node restarted, and all files read back.
 
-Three nodes of three disks and a mount on 2 cores and one shared disk, beside other work. Two threads save and `fsync` 128 KiB, about 50 times a second in all, and a disk with files of 3 MiB is taken out:
+Three nodes of three disks and a mount on 2 cores and one shared disk of a busy machine. Two threads save and `fsync` 128 KiB, about 50 times a second in all, and a disk with files of 3 MiB is taken out:
 
 | p99 of saves during the repair / in the 10 s before, ms | 17.9/17.5 | 30.4/13.7 | 15.6/13.7 | 15.5/16.0 | 20.3/24.3 |
 |---|---|---|---|---|---|
