@@ -25,7 +25,7 @@ as after a new leader.
 |---|---|
 | A name that got its timeout under 250 ms ago | Unchanged: it is counted from the reply, not to the expiry. |
 | The mount cannot walk to the directory, or has too many probes | The withheld GETATTR fails with `ESTALE` after 3 s. Its call releases the lock, and its repetition waits in the path walk. |
-| The listing fails, as in a cut | The same after 750 ms without a notification. A call that the kernel does not repeat gets `EHOSTUNREACH`. |
+| The listing fails, as in a cut | The same 750 ms after the start of the expiration, for all holders of the lock together. A call that the kernel does not repeat waits 1.5 s, and then gets `EHOSTUNREACH`. |
 | The mount's own `chown`, and the moves of directories | Unchanged: they have timeouts of their own, and concern existing names. |
 | The kernel rejects a notification | It is repeated. |
 
@@ -34,6 +34,7 @@ as after a new leader.
 ## Wrong guesses
 
 - One `ESTALE` seemed enough. With the probes disabled, the repetitions cached their own names as missing again, stalled on those, and failed after 30 s. A directory that has stalled keeps no more names.
+- One timeout of 750 ms for each request in a cut seemed enough. A `stat` of the site's own file then timed out together with the refused create that held the lock of a remote ancestor, in 5 of 16 directories (638).
 - The root seemed to be a directory like any other. But the mount's own lookups of a file's size walk through it, and recalls wait for those. It keeps no names.
 
 ## Measurements

@@ -87,8 +87,10 @@ func (running *expiration) getAdmissionDeadline(isListed bool, mayRepeat func() 
 	switch now := getNow(); {
 	case !running.hasKeptNames:
 		return now.addDuration(UnlimitedTimeout)
-	case !isListed: // The owner is unreachable, and the call must be refused in time.
-		return now.addDuration(maxAttributeValidity)
+	case !isListed && mayRepeat(): // The owner is unreachable. Calls that hold the lock in turn share one timeout.
+		return max(running.startedAt.addDuration(maxAttributeValidity), now)
+	case !isListed: // The call outlasts those, because it may lead to this site's files. Otherwise it must be refused in time.
+		return now.addDuration(2 * maxAttributeValidity)
 	case mayRepeat():
 		return max(running.startedAt.addDuration(lease.Duration), now.addDuration(ReplyMargin))
 	default:

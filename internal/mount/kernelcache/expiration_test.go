@@ -87,3 +87,16 @@ func TestWalkDoesNotWaitForAListingAfterTheExpiration(t *testing.T) {
 		return volume.Listing{}, context.Canceled
 	}, nil)
 }
+
+// In a cut, calls that the kernel repeats may hold the directory's lock in turn. A stat must outlast them all, or it is refused for the site's own files.
+func TestUnrepeatedCallOutlastsTheLockHoldersInACut(t *testing.T) {
+	running := &expiration{hasKeptNames: true, startedAt: getNow().addDuration(-maxAttributeValidity)}
+	holderDeadline := running.getAdmissionDeadline(false, func() bool { return true })
+	if remaining := holderDeadline.getRemainingTime(); remaining > 0 {
+		t.Errorf("a later holder of the lock waits for another %v, expected no wait", remaining)
+	}
+	statDeadline := running.getAdmissionDeadline(false, func() bool { return false })
+	if statDeadline < holderDeadline.addDuration(2*maxAttributeValidity) {
+		t.Error("the deadline of a stat does not outlast that of a holder that has only just begun to wait")
+	}
+}
