@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -102,7 +103,7 @@ func (tree *treeCommand) changeTrees(command *cobra.Command, paths []string) (er
 			return tree.changeTree(command, path, report)
 		})
 		if command.Context().Err() != nil {
-			return errors.Join(err, pathErr)
+			return errors.Join(err, cmp.Or(pathErr, command.Context().Err()))
 		}
 		if !tree.ignoresMissing || !errors.Is(pathErr, syscall.ENOENT) {
 			err = errors.Join(err, pathErr)

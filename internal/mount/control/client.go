@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 
@@ -57,7 +58,7 @@ func followRedirects(ctx context.Context, path string, message request, report f
 		message.Path = []byte(relativePath)
 		final, err := exchangeMessages(ctx, mount, message, report)
 		switch {
-		case ctx.Err() != nil:
+		case ctx.Err() != nil && (!message.waitsAfterInterruption() || final.Redirect != nil):
 			return nil, ctx.Err()
 		case err != nil:
 			return nil, err
@@ -86,7 +87,13 @@ func exchangeMessages(ctx context.Context, mount *mountinfo.Info, message reques
 		return response{}, err
 	}
 	defer connection.Close()
-	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	defer context.AfterFunc(ctx, func() {
+		if message.waitsAfterInterruption() {
+			_ = errors.Join(connection.CloseWrite(), connection.SetReadDeadline(time.Now().Add(volume.TreeDrainTimeout+socketTimeout)))
+		} else {
+			_ = connection.Close()
+		}
+	})()
 	if err = sendMountPoint(connection, mount.Mountpoint); err == nil {
 		err = json.NewEncoder(connection).Encode(message)
 	}

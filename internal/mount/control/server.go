@@ -89,7 +89,7 @@ func NewServer(namespace Namespace, logger *slog.Logger) *Server {
 }
 
 // Register adds method to server, which must not be serving yet. The context of handler ends when
-// the command exits or the server stops.
+// the command is interrupted or exits, or the server stops.
 func Register[Parameters, Result any](server *Server, method Method[Parameters, Result], handler func(context.Context, *Call, Parameters) (Result, error)) {
 	server.handlers[string(method)] = func(ctx context.Context, call *Call, encoded json.RawMessage) (any, error) {
 		var parameters Parameters
@@ -172,12 +172,14 @@ func (server *Server) serveConnection(ctx context.Context, connection *net.UnixC
 		send(response{Error: err.Error()})
 		return
 	}
+	handlerCtx, interruptHandler := context.WithCancel(ctx)
+	defer interruptHandler()
 	go func() {
-		_, _ = io.Copy(io.Discard, connection) // It returns when the command exits.
-		cancel()
+		_, _ = io.Copy(io.Discard, connection) // It returns when the command exits, or shuts its direction down to wait for the handler.
+		interruptHandler()
 	}()
 	final := make(chan response, 1)
-	go func() { final <- buildResponse(server.handlers[message.Method](ctx, call, message.Parameters)) }()
+	go func() { final <- buildResponse(server.handlers[message.Method](handlerCtx, call, message.Parameters)) }()
 
 	sendProgress := func() {
 		if progress := call.progress.Swap(nil); progress != nil {

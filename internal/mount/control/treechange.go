@@ -16,6 +16,10 @@ import (
 
 const changeTree Method[treeChangeRequest, TreeChangeResult] = "change_tree"
 
+// waitsAfterInterruption reports whether the command must outlive the changes that the mount has in flight for it.
+// They would otherwise undo what the user does next, such as a restore.
+func (message request) waitsAfterInterruption() bool { return message.Method == string(changeTree) }
+
 // TreeChange is "chmod -R" if it has Mode, "chown -R" if it has UID or GID, and "rm -r" with Removes.
 type TreeChange struct {
 	Removes bool    `json:"removes,omitempty"`

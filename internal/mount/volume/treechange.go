@@ -3,11 +3,13 @@ package volume
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -23,6 +25,11 @@ const (
 	// maxInspectedCount bounds the fragments of its Inspect requests in flight, each of which counts as at least minInspectWeight.
 	maxInspectedCount = 1 << 15
 	minInspectWeight  = 64
+	// maxSentChangeCount bounds the changes in flight, and so the work that follows an interruption. A request counts as at least minChangeWeight.
+	maxSentChangeCount = 1 << 14
+	minChangeWeight    = 8
+	// TreeDrainTimeout is how long an interrupted ChangeTree waits for the replies to its changes.
+	TreeDrainTimeout = 20 * time.Second
 	// MaxListedFailureCount is the length of TreeChangeResult.Failures.
 	MaxListedFailureCount = 1000
 	// Its own mount only caches the listings of large directories.
@@ -68,12 +75,13 @@ type treeEntry struct {
 // treeChanger is one call of ChangeTree. Its methods that return isComplete have recorded a failure if that is false.
 type treeChanger struct {
 	TreeChange
-	ctx context.Context
+	// ctx ends at an interruption. sendCtx, which the changes in flight use, ends TreeDrainTimeout later.
+	ctx, sendCtx context.Context
 	// volume is a mount of its own.
-	volume              *Volume
-	tasks, inspectSlots *semaphore.Weighted
-	descendants         descendantCache
-	batches             changeBatcher
+	volume                           *Volume
+	tasks, inspectSlots, changeSlots *semaphore.Weighted
+	descendants                      descendantCache
+	batches                          changeBatcher
 
 	mutex    sync.Mutex
 	progress Progress
@@ -83,6 +91,7 @@ type treeChanger struct {
 // ChangeTree applies change to the fragment top and everything below it, as the coreutils command would with system calls: each
 // entry by itself, with the caller's rights, without following symbolic links, and going on after a failure. A removal needs
 // name, which is that of top. Nothing moves because of it. The error is that of an interruption, or of the inspection of top.
+// After an interruption it waits for the changes in flight, so that none takes effect after it has returned.
 //
 // It works under another mount ID. The owners therefore recall this mount's leases, and have it commit its buffers, like any other's.
 func (volume *Volume) ChangeTree(ctx context.Context, top uint64, name Name, change TreeChange) (TreeChangeResult, error) {
@@ -93,8 +102,12 @@ func (volume *Volume) ChangeTree(ctx context.Context, top uint64, name Name, cha
 		return TreeChangeResult{}, err
 	}
 	change.Caller = volume.getEffectiveCaller(change.Caller)
+	sendCtx, abandonChanges := context.WithCancel(context.WithoutCancel(ctx))
+	defer abandonChanges()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(TreeDrainTimeout, abandonChanges) })()
 	changer := &treeChanger{
-		TreeChange: change, ctx: ctx, tasks: semaphore.NewWeighted(maxTreeTaskCount), inspectSlots: semaphore.NewWeighted(maxInspectedCount),
+		TreeChange: change, ctx: ctx, sendCtx: sendCtx,
+		tasks: semaphore.NewWeighted(maxTreeTaskCount), inspectSlots: semaphore.NewWeighted(maxInspectedCount), changeSlots: semaphore.NewWeighted(maxSentChangeCount),
 		volume: New(Config{Connection: volume.config.Connection, MountPoint: volume.config.MountPoint, MetadataCacheBytes: treeMetadataCacheBytes, BlockCacheBytes: treeBlockCacheBytes}),
 	}
 	defer changer.volume.Close(volume.background) //nolint:errcheck // It has buffered nothing.
@@ -103,6 +116,9 @@ func (volume *Volume) ChangeTree(ctx context.Context, top uint64, name Name, cha
 		return TreeChangeResult{}, err
 	}
 	changer.visitEntries(nil, []*treeEntry{{Grant: grants[0], directory: name.Directory, name: []byte(name.Name)}})
+	if sendCtx.Err() != nil {
+		return changer.result, fmt.Errorf("changes without a reply after %v may still take effect: %w", TreeDrainTimeout, session.NewInterruptError(ctx))
+	}
 	if ctx.Err() != nil {
 		return changer.result, session.NewInterruptError(ctx)
 	}

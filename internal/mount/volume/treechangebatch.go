@@ -67,9 +67,23 @@ func (batcher *changeBatcher) sendBatch(key batchKey, batch *changeBatch, send f
 	}
 }
 
+// acquireChangeSlots admits a request with changeCount changes, unless the command has been interrupted.
+func (changer *treeChanger) acquireChangeSlots(changeCount int) (release func(), err error) {
+	weight := int64(max(changeCount, minChangeWeight))
+	if changer.changeSlots.Acquire(changer.ctx, weight) != nil {
+		return nil, session.NewInterruptError(changer.ctx)
+	}
+	return func() { changer.changeSlots.Release(weight) }, nil
+}
+
 func (changer *treeChanger) sendChanges(changes []*pb.BatchedChange) (*pb.Reply, error) {
+	release, err := changer.acquireChangeSlots(len(changes))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	request := &pb.TreeRequest{Credentials: changer.Caller, Kind: &pb.TreeRequest_ChangeBatch{ChangeBatch: &pb.ChangeBatch{Changes: changes}}}
-	return changer.volume.session.Call(changer.ctx, &pb.Message{Fragment: changes[0].Fragment, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_TreeRequest{TreeRequest: request}})
+	return changer.volume.session.Call(changer.sendCtx, &pb.Message{Fragment: changes[0].Fragment, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_TreeRequest{TreeRequest: request}})
 }
 
 // changeEntries changes entries, which have one shard and one owner, in a batch, and then each that the batch has skipped by itself.
@@ -119,7 +133,7 @@ func (changer *treeChanger) mutateEntry(entry *treeEntry) (isComplete bool) {
 	} else {
 		err = changer.setEntryAttributes(entry)
 	}
-	if err != nil && !errors.Is(err, syscall.ESTALE) {
+	if err != nil && !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.ENOENT) {
 		return changer.recordFailure(TreeFailure{Path: entry.path, Err: err})
 	}
 	changer.addProgress([]*treeEntry{entry}, true)
@@ -151,7 +165,12 @@ func (changer *treeChanger) setEntryAttributes(entry *treeEntry) error {
 }
 
 func (changer *treeChanger) sendMutation(mutation *pb.Mutation) error {
+	release, err := changer.acquireChangeSlots(1)
+	if err != nil {
+		return err
+	}
+	defer release()
 	mutation.IsTreeChange = true
-	_, err := changer.volume.session.MutateWithRecall(changer.ctx, mutation)
+	_, err = changer.volume.session.MutateWithRecall(changer.sendCtx, mutation)
 	return err
 }
