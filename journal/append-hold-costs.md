@@ -1,6 +1,6 @@
 # Two costs of keeping an appender's size exact
 
-Both came with [the holds and restorations](bug-310-size-marker.md), whose measurements had only sites 40 ms apart and runs of 3 s.
+Both came with [the holds and restorations](bugs/310-size-marker.md), whose measurements had only sites 40 ms apart and runs of 3 s.
 
 ## Turns within one site took 50 ms
 

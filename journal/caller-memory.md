@@ -1,6 +1,6 @@
 # Reading and writing a caller's memory
 
-[302](bug-302-read-into-mapping.md) makes the mount copy the result of a direct read into the caller's mapping. A review found three faults in that. Kernel facts are from Debian's Linux 6.12.124, and runs from 7.3.0.
+[302](bugs/302-read-into-mapping.md) makes the mount copy the result of a direct read into the caller's mapping. A review found three faults in that. Kernel facts are from Debian's Linux 6.12.124, and runs from 7.3.0.
 
 ## The write went by thread ID
 
@@ -33,7 +33,7 @@ The access can also fault by itself, since a drop unmaps pinned pages. So a hand
 | `maps` and the descriptors, for an unknown destination | `exec_update_lock`, `mmap_lock` | Nothing: `writeBackLog.readLock` is released before | Safe |
 | The vector, for `GetCallProgress` | As the first row | No lock of the volume: `continueRead` follows the view | Safe |
 | Any of these, or `syscall`, for an **asynchronous** READ | `exec_update_lock` | The reply | **Deadlock in 6.12**, from the source: `exec_mmap` calls `mmput` with that lock, and `exit_aio` waits for the reply. It did not occur on 7.3. Fixed. |
-| Vectors, `iocb`s and buffers of a WRITE with an ambiguous offset | `exec_update_lock`, `mmap_lock`, faults | After a failed `WriteAtEnd`, a prepared write, which holds back the READs of its range | The handler suspends that write first ([320](bug-320-rwf-noappend.md)). |
+| Vectors, `iocb`s and buffers of a WRITE with an ambiguous offset | `exec_update_lock`, `mmap_lock`, faults | After a failed `WriteAtEnd`, a prepared write, which holds back the READs of its range | The handler suspends that write first ([320](bugs/320-rwf-noappend.md)). |
 | `struct flock` of a lock request | The same | Nothing | Safe |
 | Paths of LOOKUP and RENAME | The same | The caller holds directory locks, which no page READ needs: its lookups use the unlisted directory | Safe |
 | The reply of `WriteUnlessWrittenBack` | Page locks, for an asynchronous READ | `writeBackLog.readLock`, which each write-back needs | Safe as before: it is released once the thread blocks. |

@@ -3,7 +3,7 @@
 ## Problem
 
 A restore forks the cluster's history, and the nodes inferred from their disks which branch was meant: "a copy that has served without this peer has superseded it".
-Bugs 103 to 142 are mostly patches of that rule, and several broke another. [Bug 140](bug-140-removed-nodes-overrule-site.md) showed that no rule exists: two restores in either order leave the same disks and messages.
+Bugs 103 to 142 are mostly patches of that rule, and several broke another. [Bug 140](bugs/140-removed-nodes-overrule-site.md) showed that no rule exists: two restores in either order leave the same disks and messages.
 
 ## Decision
 
@@ -34,7 +34,7 @@ With the rule deleted and restores undeclared, 12 seeded tests failed. Seven onl
 - A node does not start while a peer of a diverged site history answers and no agreeing peer serves (`isContested`, `TestUndeclaredForkServesInOneBranchAtMost`).
 - A copy that has not met a peer since refuses it if their histories share no run.
 
-The record `is_unmet_since_copy` also stays, because a late copy needs it to count a majority of copies ([bug 116](bug-116-late-restored-node.md)).
+The record `is_unmet_since_copy` also stays, because a late copy needs it to count a majority of copies ([bug 116](bugs/116-late-restored-node.md)).
 
 ## Cost
 
@@ -45,7 +45,7 @@ One command per restored machine, a new cluster file on every workstation, and e
 A majority that missed the restore serves the mounts that missed it too: none of them has seen anything new. Commands cannot tell whether all copies are from one backup; the comparison of histories still judges that.
 
 With `-disk-seeds 10`, seeds 4 and 7 of `TestRandomStartsOfSitesOnOtherMachines` end with a suspended site, on this version and on 10fae959 alike. In seed 4, two rebooted machines have their own disks rejected
-after they have run on copies, which is the symptom of [bug 128](bug-128-disks-rejected-after-copies.md). No restore is involved, so generations do not change it.
+after they have run on copies, which is the symptom of [bug 128](bugs/128-disks-rejected-after-copies.md). No restore is involved, so generations do not change it.
 
 ## One deletion too many
 

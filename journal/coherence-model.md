@@ -3,7 +3,7 @@
 ## Problem
 
 The protocol has a seeded simulation, and the mount had none. Its races were found by scripts on real mounts, one in tens of runs, and only where this machine's kernel can stall
-a thread: with `preempt=none`, that is at the end of a sleep. The fix of 346 caused a deadlock ([628](bug-628-change-in-root-blocks-size-lookup.md)) that no test noticed.
+a thread: with `preempt=none`, that is at the end of a sleep. The fix of 346 caused a deadlock ([628](bugs/628-change-in-root-blocks-size-lookup.md)) that no test noticed.
 
 ## Options
 
@@ -25,9 +25,9 @@ Two runs of 28 groups of 20 seeds differed in 10 groups.
 
 | Violation | Seeds | Cause | State |
 |---|---|---|---|
-| A store is lost, or zeros are saved | 2 of 600, with preemption | [332](bug-332-late-size-zeroes-page.md) | Fixed, except for untraceable threads and within an own extension in progress |
-| `link` gives `ENOENT` | 5 of 600, no stall | [346](bug-346-link-misses-mapped-file.md) | Fixed, except for untraceable threads |
-| The position under a lock is the marker | 64 of 200, no stall | [310](bug-310-size-marker.md) | 0 of 2,000 now |
+| A store is lost, or zeros are saved | 2 of 600, with preemption | [332](bugs/332-late-size-zeroes-page.md) | Fixed, except for untraceable threads and within an own extension in progress |
+| `link` gives `ENOENT` | 5 of 600, no stall | [346](bugs/346-link-misses-mapped-file.md) | Fixed, except for untraceable threads |
+| The position under a lock is the marker | 64 of 200, no stall | [310](bugs/310-size-marker.md) | 0 of 2,000 now |
 | A page is dirty without the write lease, after a fault of 250 ms and a recall of 1 s | 3 of 200, no stall | New. A recall waited for the end of a `fallocate` that had long ended, because the hold of appends had the lock that would have shown it. | Fixed: each request under the lock ends that wait. That first missed a `link` and an `unlink` that wait for the recall (2 of 200). |
 | `splice` returns zeros past the end | 1 of 300, stalls below 100 ms | New. During a slow truncation, the mount recorded the size of lookups that the kernel ignored. A revocation then answered the READ requests above that size as empty. | Fixed. No lookup begins during a truncation, which also ends a loop of about 8,000 a second. |
 | `SEEK_END` returns the marker without a stall of its own | 3 of 700, stalls below 100 ms | New. A `link` stalled before it stored the marker, and a LOOKUP's record replaced that of the `link`. The mount then lowered the size too early. | Fixed |

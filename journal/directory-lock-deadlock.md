@@ -56,7 +56,7 @@ The remote mount's eight threads still take the directory's lock in turn, for se
 
 - A name that got its timeout under 250 ms ago is probed only after that time, unless a mutation has had the lock since. The kernel does not report when it has processed a reply.
 - The timeouts still end the wait if the mount cannot walk to the directory (its root is unreachable, or its user may not search an ancestor), or with 2,048 probes queued on locks.
-  The mount's own `chown` of a *file*, and the moves of [bug 410](bug-410-moved-directory.md), still have timeouts of 1 to 5 s. `roamfs_mount_wait_timeouts_total` counts the first two, and the moves that a GETATTR or a poll starts.
+  The mount's own `chown` of a *file*, and the moves of [bug 410](bugs/410-moved-directory.md), still have timeouts of 1 to 5 s. `roamfs_mount_wait_timeouts_total` counts the first two, and the moves that a GETATTR or a poll starts.
 - If two mounts create the same name, a probe can discard the dentry that the second `open` holds. The open succeeds, but `/proc` shows its file as deleted, as it does after a concurrent `stat` of an uncached name.
 
 **Tests.** `TestChangesOfCachedNamesWaitForNoTimeout` and `fusefs/directorylock_test.go` require that counter to be 0. Each fails without its part of the fix, and with a probe that always reports success they read stale names.

@@ -36,7 +36,7 @@ Metadata survives it. Extents are where they were before: readable from the thir
 - Two wiped voters used to wait for each other's catch-up. The logs of all voters together have every extent that still exists, so reading all of them now suffices.
 - A copy that was to replace a running voter replaces a dead one instead. The write quorum is safe for any replacement.
 - Not solved: if two voters never return, the learner copies what the third has but is never promoted, and puts to that set fail. Promotion would declare
-  the extents lost that only those two had. Starting the two nodes with empty disks makes that declaration. journal/bug-211-failed-learner-and-two-dead-voters.md solves both this and a second death during the copy.
+  the extents lost that only those two had. Starting the two nodes with empty disks makes that declaration. journal/bugs/211-failed-learner-and-two-dead-voters.md solves both this and a second death during the copy.
 
 ## Measurements
 

@@ -20,7 +20,7 @@ reserve. And only the leader's disk was checked, so a full follower kept growing
 - The log may take half of the reserve plus half of the free space. Its trim rounds and its retention shrink to fit,
   so nothing changes on a disk with 16 GiB free.
 - A leader refuses new data while any voter of its shard is full. Nodes measure every 250 ms and announce a change at
-  once. One full node therefore blocks its shards; the alternative is that it dies and cannot restart. [Bug 218](bug-218-one-full-node.md) later chose that alternative.
+  once. One full node therefore blocks its shards; the alternative is that it dies and cannot restart. [Bug 218](bugs/218-one-full-node.md) later chose that alternative.
 
 Large files now stop at 288 MiB and small ones at 250 MiB, and no node exits.
 

@@ -34,7 +34,7 @@ as after a new leader.
 ## Wrong guesses
 
 - One `ESTALE` seemed enough. With the probes disabled, the repetitions cached their own names as missing again, stalled on those, and failed after 30 s. A directory that has stalled keeps no more names.
-- One timeout of 750 ms for each request in a cut seemed enough. A `stat` of the site's own file then timed out together with the refused create that held the lock of a remote ancestor; see [638](bug-638-stat-beside-refused-create.md).
+- One timeout of 750 ms for each request in a cut seemed enough. A `stat` of the site's own file then timed out together with the refused create that held the lock of a remote ancestor; see [638](bugs/638-stat-beside-refused-create.md).
 - The root seemed to be a directory like any other. But the mount's own lookups of a file's size walk through it, and recalls wait for those. It keeps no names.
 
 ## Measurements

@@ -84,7 +84,7 @@ With the bytes written again before the second sync, they read back correctly fr
 - A node that is stopped for 1.4 s of every 1.5 s can learn its state only while it runs. In two runs that took 1.5 and 3.1 s. Local saves then
   had a p99 of 99 ms against 95 and 78. Saves that the other site read had 550 ms against 536 in one run; in the other, one of 51 took 1.9 s, for an unknown reason.
 - A node that is slow only towards mounts, or only towards other sites.
-- A disk that is only slightly slow while the node is idle. journal/bug-206-*.md adds slow reads. A read of file data asks a second
+- A disk that is only slightly slow while the node is idle. journal/bugs/206-*.md adds slow reads. A read of file data asks a second
   replica after four times the recent average, from 100 to 500 ms.
 - A node that uses 60% of its cores is not degraded for its scheduling delay, because its load would follow its shards.
 - A handover discards the shard's cache of other sites' metadata, as any election does.

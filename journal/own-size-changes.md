@@ -45,4 +45,4 @@ The notification stores the size and then takes the lock of the last page, whose
 
 ## Tests
 
-`TestSendfileSeesATruncationBeforeItReturns`, `TestSendfileSeesAnExtensionThatWasObserved` and the two scripts fail without the change. [bug-310-size-marker.md](bug-310-size-marker.md) has the combined cost of this and the related changes.
+`TestSendfileSeesATruncationBeforeItReturns`, `TestSendfileSeesAnExtensionThatWasObserved` and the two scripts fail without the change. [bugs/310-size-marker.md](bugs/310-size-marker.md) has the combined cost of this and the related changes.

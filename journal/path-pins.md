@@ -106,4 +106,4 @@ in which competitors pass the same check. In the seeded simulation, six mounts a
 | That, and the older transaction waits | 5,625 | 1.05 | 2.78 | 5.06 |
 
 The guess that the aborts needed priorities was wrong. The price of the kept variant is that a one-way cut can take the path if it begins between two changes of one directory that are under 3 s apart.
-[Bug 608](bug-608-pins-in-a-cut.md) has since limited that to contended directories.
+[Bug 608](bugs/608-pins-in-a-cut.md) has since limited that to contended directories.

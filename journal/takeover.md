@@ -22,7 +22,7 @@ replay, a remote change takes 150 ms and a move three round trips, and credit is
 A rule per directory fails because the program has left a directory before that arrives. The common ancestor is fast, but the last `rmdir` of a tree makes it take all neighbours.
 The chosen rule pays for its caution with `rsync`, which lists nothing at the receiver, so each level needs its own evidence.
 
-Two more were not built. Loans moved files without their bytes, and caused [507 and 603](bug-603-loans-without-bytes.md). A walk at the owner would save a round trip, but the owner
+Two more were not built. Loans moved files without their bytes, and caused [507 and 603](bugs/603-loans-without-bytes.md). A walk at the owner would save a round trip, but the owner
 sees neither the program's listings nor its local changes, and the listings that the mount fetches are those that the program needs next.
 
 ## Choice

@@ -27,7 +27,7 @@ namespace cannot be cloned, but counts as reachable: a container that keeps its 
 
 ## What stays untraceable
 
-- A 32-bit program has a thread ID, but only its writes and `fcntl` are decoded ([320](bug-320-rwf-noappend.md)).
+- A 32-bit program has a thread ID, but only its writes and `fcntl` are decoded ([320](bugs/320-rwf-noappend.md)).
 - A process outside the PID namespace can read through a descriptor that it has received. Its writes and locks are refused.
 - Behind Samba, the mount sees smbd.
 

@@ -1,7 +1,7 @@
 # Waiting for the heal instead of refusing
 
-**Problem.** Git and SQLite take any error for absence ([750](bug-750-git-takes-refusal-for-absence.md), [430](bug-430-sqlite-super-journal.md)). The checks for them cannot be complete, do not see a program behind Samba or
-outside the PID namespace, and have failed other programs ([751](bug-751-git-guard-outlasts-heal.md)). Only a wait or a false success changes what such a program concludes.
+**Problem.** Git and SQLite take any error for absence ([750](bugs/750-git-takes-refusal-for-absence.md), [430](bugs/430-sqlite-super-journal.md)). The checks for them cannot be complete, do not see a program behind Samba or
+outside the PID namespace, and have failed other programs ([751](bugs/751-git-guard-outlasts-heal.md)). Only a wait or a false success changes what such a program concludes.
 
 **Decision.** `mount --on-unreachable=wait`. It is off by default, because roamfs promises a refusal within 5 s. **Invariant:** while the mount runs, no call that only reads returns a refusal to a thread that lives on.
 Mutations are still refused: their errors are not taken for absence, their outcome can be unknown, and they hold the kernel's locks. The exceptions are in `docs/guarantees.md`.

@@ -2,8 +2,8 @@
 
 ## Problem
 
-The mount found stores by comparing a page with a copy of its clean content, and dropped a file's pages at 64 MiB of copies ([308](bug-308-large-dirty-mapping.md)).
-One thread that read 128 MiB with `O_DIRECT` into a mapping lost 32 to 156 pages, which the read had pinned ([302](bug-302-read-into-mapping.md)). Scattered accesses above 64 MiB were over 100 times slower than on ext4.
+The mount found stores by comparing a page with a copy of its clean content, and dropped a file's pages at 64 MiB of copies ([308](bugs/308-large-dirty-mapping.md)).
+One thread that read 128 MiB with `O_DIRECT` into a mapping lost 32 to 156 pages, which the read had pinned ([302](bugs/302-read-into-mapping.md)). Scattered accesses above 64 MiB were over 100 times slower than on ext4.
 
 ## Options
 
@@ -14,7 +14,7 @@ One thread that read 128 MiB with `O_DIRECT` into a mapping lost 32 to 156 pages
 | A checksum per page | It tells that a page has changed, not where. |
 | **No clean content** | Chosen. |
 
-The comparison dates from before [321](bug-321-stores-after-munmap.md) and [322](bug-322-stores-of-paused-mount.md). Since then pages exist only under the write lease, and fail if another mount has written.
+The comparison dates from before [321](bugs/321-stores-after-munmap.md) and [322](bugs/322-stores-of-paused-mount.md). Since then pages exist only under the write lease, and fail if another mount has written.
 So a dirty page differs from the file only by its stores, and by this mount's own changes:
 
 | Change | Rule |

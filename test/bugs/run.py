@@ -38,12 +38,12 @@ class Reproduction:
     symptom: str | None
 
 
-def load_reproductions(manifest: dict, readme: str) -> list[Reproduction]:
-    """Return all reproductions, after checking that the list of open bugs agrees with the scripts and the README."""
+def load_reproductions(manifest: dict, known_issues: str) -> list[Reproduction]:
+    """Return all reproductions, after checking that the list of open bugs agrees with the scripts and with the table rows in known_issues."""
     scripts, open_bugs = manifest["scripts"], manifest["open"]
-    described_ids = set(re.findall(r"^\| (\d{3}) \|", readme.partition("## Known issues")[2].partition("\n## ")[0], re.MULTILINE))
+    described_ids = set(re.findall(r"^\| (\d{3}) \|", known_issues, re.MULTILINE))
     if described_ids != set(open_bugs):
-        raise ValueError(f"only one of README.md and bugs.toml lists these bugs as open: {sorted(described_ids ^ set(open_bugs))}")
+        raise ValueError(f"only one of bugs.toml and the known issues lists these bugs as open: {sorted(described_ids ^ set(open_bugs))}")
     for bug_id, symptoms in open_bugs.items():
         if unknown_commands := set(symptoms) - set(scripts.get(bug_id, [])):
             raise ValueError(f"open bug {bug_id} names commands that [scripts] lacks: {sorted(unknown_commands)}")
@@ -102,7 +102,8 @@ def main() -> int:
     arguments = parser.parse_args()
     if os.geteuid() != 0:
         parser.error("the scripts need root")
-    reproductions = load_reproductions(tomllib.loads((SCRIPT_DIRECTORY / "bugs.toml").read_text()), (SOURCE_DIRECTORY / "README.md").read_text())
+    known_issues = "".join((SOURCE_DIRECTORY / page).read_text() for page in ("README.md", "docs/known-issues.md"))
+    reproductions = load_reproductions(tomllib.loads((SCRIPT_DIRECTORY / "bugs.toml").read_text()), known_issues)
     if not arguments.patterns:
         selected = [candidate for candidate in reproductions if candidate.symptom is not None]
     elif not (selected := [candidate for candidate in reproductions if re.fullmatch("|".join(arguments.patterns).replace("x", "."), candidate.bug_id)]):

@@ -2,7 +2,7 @@ import unittest
 
 from run import Verdict, judge_result, load_reproductions
 
-README = "## Known issues\n\n| ID | Issue |\n|---|---|\n| 101 | text |\n\n## Documentation\n| 102 | other table |\n"
+KNOWN_ISSUES = "## Known issues\n\n| ID | Issue |\n|---|---|\n| 101 | text |\n| 101 | a second symptom, like that of 102 |\n"
 
 
 class RunnerTest(unittest.TestCase):
@@ -22,8 +22,8 @@ class RunnerTest(unittest.TestCase):
 
     def test_open_bugs_agree_with_readme_and_scripts(self):
         scripts = {"101": ["a", "b"], "102": ["c"]}
-        reproductions = load_reproductions({"scripts": scripts, "open": {"101": {"a": "size"}}}, README)
+        reproductions = load_reproductions({"scripts": scripts, "open": {"101": {"a": "size"}}}, KNOWN_ISSUES)
         self.assertEqual([reproduction.symptom for reproduction in reproductions], ["size", None, None])
         for open_bugs in ({}, {"101": {"a": "size"}, "102": {"c": "size"}}, {"101": {"c": "size"}}):
             with self.subTest(open_bugs=open_bugs), self.assertRaises(ValueError):
-                load_reproductions({"scripts": scripts, "open": open_bugs}, README)
+                load_reproductions({"scripts": scripts, "open": open_bugs}, KNOWN_ISSUES)

@@ -12,7 +12,7 @@ import (
 
 // The serving process can be paused with a request that it has received. The kernel then keeps the page of a write-back, and
 // would later take outdated bytes from the reply to a READ. So it copies the start of each request into memory that the relaying
-// process shares, which answers such a write-back and cancels such a reply (journal/bug-311-paused-mount-pages.md).
+// process shares, which answers such a write-back and cancels such a reply (journal/bugs/311-paused-mount-pages.md).
 
 const (
 	// maxReceiptCount exceeds the number of threads that the runtime allows. A further worker has a private receipt.

@@ -12,7 +12,7 @@ import (
 )
 
 // This mount cannot refuse the removal of superjournal.go if that journal is in another file system. Each error of the stat that precedes
-// it would commit a part of a transaction. So that one call waits for the heal (journal/bug-430-sqlite-super-journal.md).
+// it would commit a part of a transaction. So that one call waits for the heal (journal/bugs/430-sqlite-super-journal.md).
 
 func isJournalName(name string) bool { return strings.HasSuffix(name, "-journal") }
 

@@ -17,7 +17,7 @@ import (
 )
 
 // An SQLite connection can outlive its mount, with which its lock has ended. It reaches its journal by path, and so through the next
-// mount, which has no record of that lock (journal/bug-756-journal-after-mount-restart.md).
+// mount, which has no record of that lock (journal/bugs/756-journal-after-mount-restart.md).
 
 var errFormerMount = fmt.Errorf("the process has the journal's database open in a detached mount: %w", syscall.EIO)
 

@@ -12,7 +12,7 @@ import (
 
 // Git takes refs, reflogs and work trees that it cannot read for absent, and prunes what only they refer to. The process that prunes
 // has read them itself, or through a child. So a refusal of either makes the pruning fail too, in each repository that the process had
-// opened by then, and also after the heal (journal/bug-742-git-gc-in-cut.md).
+// opened by then, and also after the heal (journal/bugs/742-git-gc-in-cut.md).
 
 // maxPrunedDepth is the largest number of directories in a path that the patterns match.
 const maxPrunedDepth = 4

@@ -18,7 +18,7 @@ import (
 
 // Git ignores each error while it lists its loose refs, and would report those refs as absent, or with their older packed values. It then
 // calls stat(2) on packed-refs, opens that file if it has changed, and exits if the open fails. So after a refusal in such a
-// listing, the process finds a changed file that it cannot open (journal/bug-750-git-takes-refusal-for-absence.md).
+// listing, the process finds a changed file that it cannot open (journal/bugs/750-git-takes-refusal-for-absence.md).
 
 const packedRefsName = "packed-refs"
 

@@ -19,7 +19,7 @@ import (
 )
 
 // SQLite's lock on a database also protects its journals, which are other files. A process that has lost the lock would write its
-// old pages into the next holder's journal, or remove that. So each such change requires the lock (journal/bug-743-journal-of-lost-lock.md).
+// old pages into the next holder's journal, or remove that. So each such change requires the lock (journal/bugs/743-journal-of-lost-lock.md).
 
 var journalSuffixes = []string{"-journal", "-wal"}
 

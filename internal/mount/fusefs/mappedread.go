@@ -19,7 +19,7 @@ import (
 // mount first copies the bytes into the caller's memory itself, until it reads them back. That covers the mappings of other mounts too.
 //
 // If the destination is unknown or that copy fails, the READ fails whenever such a drop is possible. A page is dirty when it is pinned, so a
-// write-back precedes its drop (journal/bug-302-read-into-mapping.md).
+// write-back precedes its drop (journal/bugs/302-read-into-mapping.md).
 
 const (
 	// maxSegmentCount is IOV_MAX.

@@ -60,7 +60,7 @@ type Mount struct {
 	ServeOtherXattr XattrHandler
 	// HasStrictStat, if set before Serve, refuses stat(2) of a directory whose owner is cut off, so that no call returns its old times
 	// or link count. It is off because sqlite3, git init and rsync stat the ancestors of this site's own files, and then fail in a cut.
-	// Set it where such a time does more harm than those failures (journal/bug-608-pins-in-a-cut.md). It needs CheckStrictStat.
+	// Set it where such a time does more harm than those failures (journal/bugs/608-pins-in-a-cut.md). It needs CheckStrictStat.
 	HasStrictStat bool
 	// WaitsForHeal, if set before Serve, makes the calls that read an unreachable fragment wait instead of failing. No program can
 	// then take a refusal for a missing file, as Git and SQLite do. It is off because roamfs promises a refusal within 5 s, and a

@@ -16,7 +16,7 @@ import (
 )
 
 // The kernel splits a large write, and no field of a WRITE says that another part follows. It holds the inode's lock until
-// it has sent the last one, so the call has ended once another request has that lock (journal/bug-313-old-pages-during-write.md).
+// it has sent the last one, so the call has ended once another request has that lock (journal/bugs/313-old-pages-during-write.md).
 
 const (
 	// partTimeout is how long another mount waits for the next part. The call then returns the length of the earlier ones.

@@ -11,7 +11,7 @@ import (
 
 // In WAL mode, SQLite's connections share an index of the log, and their write lock, in the file "-shm". Only a connection that is alone
 // rebuilds it. A loss in either file is reported to some of them at most, and the others would overwrite commits or copy a hole
-// into the database. So none may change the log or the database until all have closed (journal/bug-755-write-ahead-log-after-loss.md).
+// into the database. So none may change the log or the database until all have closed (journal/bugs/755-write-ahead-log-after-loss.md).
 
 var errLogInvalid = fmt.Errorf("writes or locks of the SQLite database's -wal or -shm were lost while it has had connections: %w", syscall.EIO)
 

@@ -11,7 +11,7 @@ import (
 // An append reads the kernel's size under the inode's lock. So the mount holds that lock from before a recall sets the marker until it
 // has fetched the new size, and an append that follows the other mount's change waits for that size. No byte depends on a hold.
 //
-// It costs round trips, and cannot help appends that overlap. So it is left out where mounts do not take turns (journal/bug-310-size-marker.md).
+// It costs round trips, and cannot help appends that overlap. So it is left out where mounts do not take turns (journal/bugs/310-size-marker.md).
 
 const (
 	// raceDuration is how long a file gets no hold after an append that went to another offset than the kernel's.

@@ -17,7 +17,7 @@ import (
 //
 // Both fetch the size as SEEK_END does, which has the inode's lock too. So they wait for nothing that needs that lock.
 // The kernel ignores each lower size during fallocate(2). So its capability probe takes the write lease and replaces the marker
-// in advance, and the call then needs no recall (journal/bug-310-size-marker.md).
+// in advance, and the call then needs no recall (journal/bugs/310-size-marker.md).
 
 // hasLockedAppender reports whether the marker of file can become the position of an append under an exclusive file lock of this mount.
 func (cache *Cache) hasLockedAppender(file uint64) bool {

@@ -4,7 +4,7 @@ package kernelcache
 // renames the same file in between, both resolve to one inode. The kernel takes them for hard links, and returns 0 without
 // a request. So a LOOKUP must not give a rename an inode that it may hold under a name that is gone. Only a request that
 // was sent under the directory's lock proves that no such rename is in progress.
-// journal/bug-404-rename-with-two-winners.md has the alternatives.
+// journal/bugs/404-rename-with-two-winners.md has the alternatives.
 
 // maxLookupStateCount limits the elements of Cache.lookupStates.
 const maxLookupStateCount = 16 << 10

@@ -12,7 +12,7 @@ import (
 
 // A thread that has stored a new size from the reply to a GETATTR, LOOKUP or READDIRPLUS then truncates the pages to that size,
 // whenever it runs. It holds no lock of the file, which can be opened, extended and mapped meanwhile. So no page beyond that size
-// is filled until the thread is known to have passed that step (journal/bug-332-late-size-zeroes-page.md).
+// is filled until the thread is known to have passed that step (journal/bugs/332-late-size-zeroes-page.md).
 
 const (
 	// maxUnwatchedCount limits the replies that a closed file keeps without a look at their threads.

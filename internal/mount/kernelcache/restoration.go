@@ -130,7 +130,7 @@ func (write *Write) RestoreSize(ctx context.Context) {
 // replaceMarker makes one attempt for a file that has users and a lease. After errNotCovered, another one may succeed.
 func (cache *Cache) replaceMarker(ctx context.Context, file uint64) error {
 	attributes, err := cache.backend.GetAttributes(ctx, file)
-	// A recall would leave the lookup behind a READ that lacks the write lease, which must then fail (journal/bug-314-calls-fail-without-cause.md).
+	// A recall would leave the lookup behind a READ that lacks the write lease, which must then fail (journal/bugs/314-calls-fail-without-cause.md).
 	if err != nil || getLeaseExpiry(&attributes) == 0 || cache.lacksLeaseForStores(file) {
 		return err
 	}

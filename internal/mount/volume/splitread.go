@@ -11,7 +11,7 @@ import (
 )
 
 // The parts of one large read must have one version of the file, and consecutive reads each the latest. A part that
-// may be either is served only if its bytes are right for both (journal/bug-313-old-pages-during-write.md).
+// may be either is served only if its bytes are right for both (journal/bugs/313-old-pages-during-write.md).
 
 // ErrVersionChanged is the failure of a ReadPart. It makes a call short that has had earlier parts.
 var ErrVersionChanged = fmt.Errorf("the file was overwritten between two reads that may be parts of one call: %w", syscall.EINTR)

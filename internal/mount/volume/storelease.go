@@ -17,7 +17,7 @@ import (
 
 // The kernel reports no store into a mapping, and a store that waited for the write lease would follow the later writes of
 // other mounts. So the pages that can receive stores exist only under the write lease, and its release writes them back
-// first. See journal/bug-321-stores-after-munmap.md.
+// first. See journal/bugs/321-stores-after-munmap.md.
 
 var (
 	errStoresOvertaken     = fmt.Errorf("another mount has changed the file since the stores' pages were filled: %w", syscall.EIO)

@@ -8,7 +8,7 @@ import (
 
 // The kernel passes sendfile on in pieces of 64 KiB, and admits one writing thread per file. If each of those writes queued for
 // the lease, a call would wait for all other writers many times. So the writes that follow at once share the turn of the first
-// (journal/bug-610-contended-calls.md).
+// (journal/bugs/610-contended-calls.md).
 const (
 	// A turn lasts for at most the wait for its lease divided by turnWaitDivisor, maxTurnDuration and maxTurnLength bytes.
 	turnWaitDivisor = 8

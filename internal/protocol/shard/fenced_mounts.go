@@ -12,7 +12,7 @@ import (
 )
 
 // A mount is fenced once: after one call has waited out its silence, the others need not, until it sends again.
-// A fence is safe at any time, so all of this only decides how long calls wait. See journal/bug-611-fence-per-fragment.md.
+// A fence is safe at any time, so all of this only decides how long calls wait. See journal/bugs/611-fence-per-fragment.md.
 
 // pauseAllowance is how much longer a fenced mount keeps its other files if its machine still answers. Only its process
 // is stopped then, and may resume.

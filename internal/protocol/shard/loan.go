@@ -6,7 +6,7 @@ import (
 )
 
 // A loan is a handoff without extents, which only the disks of format version 2 can contain. The borrower
-// hands such a fragment back. See journal/bug-603-loans-without-bytes.md.
+// hands such a fragment back. See journal/bugs/603-loans-without-bytes.md.
 
 // getLender returns the site to which inode must return, or 0.
 func getLender(inode *pb.Inode) uint32 {

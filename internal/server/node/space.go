@@ -19,7 +19,7 @@ const (
 )
 
 // spaceMonitor keeps shards from growing while their majority needs a replica on a full disk. A replica
-// cannot refuse a log entry, so only the leader can protect it. See journal/bug-218-one-full-node.md.
+// cannot refuse a log entry, so only the leader can protect it. See journal/bugs/218-one-full-node.md.
 type spaceMonitor struct {
 	// reports maps the number of another node to its last capacityReport.
 	reports sync.Map

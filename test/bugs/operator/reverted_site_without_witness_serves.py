@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A site whose machines are reverted as a whole, with their witness files and boot IDs, serves old content if no other site answers.
 
-Every bit that its nodes can read is that of a correct earlier start; see journal/bug-106-old-disks.md.
+Every bit that its nodes can read is that of a correct earlier start; see journal/bugs/106-old-disks.md.
 --control reverts only the data directories.
 """
 import os

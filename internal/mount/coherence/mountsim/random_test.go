@@ -93,7 +93,7 @@ var workloads = map[string]workload{
 	},
 }
 
-// machine is a policy of stalls, and the known issues of the README that those cause.
+// machine is a policy of stalls, and the known issues that those cause.
 type machine struct {
 	stalls     kernelmodel.StallPolicy
 	knownKinds []violationKind

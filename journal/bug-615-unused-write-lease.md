@@ -1,26 +1,0 @@
-# Bug 615: a refused write left a write lease that blocked moves
-
-**Found by** the independent tester of the core (a model). A cut lost the reply to an `AcquireWrite`. After the heal, `move --wait` to a third site failed with `EBUSY`.
-
-**Cause.** The mount never learned of the lease, so it did not release it. A move only probed whether the writer was alive.
-
-**Fix.** A move command asks a writer outside the destination to release, without a fence. A mount does that also for a lease that it never adopted. This covers a refused create
-too, where the mount does not even know the file. Automatic moves do not ask, so they still leave a file with its writer; any other mount's use of the file ends the lease.
-
-**Cost.** A move command makes the writers of open files commit, and then moves those files.
-
-**Wrong guess.** The first test passed without the fix: its file had a mostly dead extent, and the compaction asked for the release.
-
-**Tests.** `TestMoveCommandEndsUnusedWriteLease`, and `test/bugs/history/refused_write_leaves_write_lease.py`.
-
-## Open: a writer that never pauses
-
-The independent tester of this fix (a model) showed that a writer which keeps appending at another site still makes `move --wait` fail with `EBUSY` after a minute.
-It takes the lease again before the release, and each commit adds an extent that the destination has not staged.
-
-**Attempt, undone.** A move command took the write lease along, as it does that of a silent mount, and asked for no release. A log that was appended to every 10 ms then moved, but not with an `fsync` after each line (Linux 7.3.0).
-And `move --wait` before a planned cut would no longer make the writers save, so the destination could fence them in the cut. That trades a cancelled move, which the brief permits, for lost writes.
-
-**Left to try.** The owner could hold back the file's commits for one round of staging.
-
-**Test.** `history/appender_blocks_move` is an expected failure. Renames that disturb the walk are described with bug [613](bug-613-walk-misses-renamed-file.md).
