@@ -42,6 +42,7 @@ Three cores of a shared machine at a load average of 56. The old program ran onc
 - That lock waits for the recall of the file's readers, up to 3 s in a cut, as a write does. The restoration recalls them once more.
 - A shared lock that is uncommitted when its mount falls silent is lost to any revocation, not only to a conflicting lock. The mount reports `EIO`. It delegates only while 1 s of
   its lease remains, so that a lease which ends just after a heal loses nothing.
+  Such a lock lasts only for the rest of that lease, so the loss can come before 3 s of silence (640, open). It was seen in 1 of 4 pauses of 2.5 to 2.7 s, and in none of 6 shorter ones.
 
 ## Checks
 The seeded simulation checks the invariant at each revocation, grant, test and read, and four mutants show that it can fail. The mutant without the generation check at first survived
