@@ -46,7 +46,7 @@ func (found *location) getName() volume.Name {
 func isDirectory(inode volume.Attributes) bool { return inode.Mode&syscall.S_IFMT == syscall.S_IFDIR }
 
 func (client *Client) checkAccess(inode volume.Attributes, access permission.Access) error {
-	return permission.CheckAccess(client.caller, access, inode.Mode, inode.UID, inode.GID)
+	return permission.CheckAccess(client.caller, access, inode.GetPermissions())
 }
 
 func (client *Client) checkOwnership(inode volume.Attributes) error {

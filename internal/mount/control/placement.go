@@ -116,7 +116,7 @@ func (call *Call) resolveTree(ctx context.Context, access permission.Access) (vo
 		return volume.Subtree{}, err
 	}
 	if permit != nil {
-		err = permit(root.Mode, root.UID, root.GID)
+		err = permit(root.GetPermissions())
 	}
 	return volume.Subtree{Root: root.ID, Permit: permit, Report: call.ReportProgress}, err
 }

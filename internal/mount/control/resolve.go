@@ -79,7 +79,7 @@ func (call *Call) resolveSteps(ctx context.Context) ([]step, error) {
 
 // CheckAccess returns EACCES unless the caller has access to inode.
 func (call *Call) CheckAccess(inode volume.Attributes, access permission.Access) error {
-	return permission.CheckAccess(call.Caller, access, inode.Mode, inode.UID, inode.GID)
+	return permission.CheckAccess(call.Caller, access, inode.GetPermissions())
 }
 
 // walkPath extends ancestors by path, which leaves the mount if it goes above the last of them.

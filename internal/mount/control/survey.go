@@ -100,8 +100,8 @@ func (methods *placement) countTree(ctx context.Context, call *Call, _ struct{})
 	if err != nil {
 		return TreeCount{}, err
 	}
-	count, err := methods.volume.CountTree(ctx, root.ID, call.resolvedPath, maxCountedFragments, func(mode, uid, gid uint32) bool {
-		return permission.IsGranted(call.Caller, permission.Read|permission.Search, mode, uid, gid)
+	count, err := methods.volume.CountTree(ctx, root.ID, call.resolvedPath, maxCountedFragments, func(directory permission.Attributes) bool {
+		return permission.IsGranted(call.Caller, permission.Read|permission.Search, directory)
 	})
 	result := TreeCount{
 		Distribution: methods.nameDistribution(count.Distribution), IsPartial: count.IsPartial, UsesLocalCopy: count.UsesLocalCopy,

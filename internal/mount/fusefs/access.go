@@ -45,26 +45,23 @@ func (fs *fileSystem) mayCacheNames(request request) bool {
 	if !request.hasRootSquash {
 		return true
 	}
-	const searchBits = 0o111
 	attributes, err := fs.backend.GetPermissions(uninterruptible, request.id)
-	return err == nil && attributes.Mode&searchBits == searchBits
+	return err == nil && attributes.GetPermissions().IsGrantedToEveryone(permission.Search)
 }
 
 // checkAccess returns EACCES unless the thread of the request has access to the inode with attributes.
 func (request request) checkAccess(attributes *volume.Attributes, access permission.Access) error {
-	check := func(caller *pb.Credentials) error {
-		if request.hasRootSquash {
-			caller = permission.SquashRoot(caller)
-		}
-		return permission.CheckAccess(caller, access, attributes.Mode, attributes.UID, attributes.GID)
-	}
-	// Most checks pass without capabilities, both inside and outside the inode's group, and so need no read of /proc.
-	outsider := &pb.Credentials{Uid: request.Uid, Gid: request.Gid, IsChecked: true}
-	member := &pb.Credentials{Uid: request.Uid, Gid: attributes.GID, IsChecked: true}
-	if check(outsider) == nil && check(member) == nil {
+	// Most checks depend on neither capabilities nor supplementary groups, and so need no read of /proc.
+	permissions := attributes.GetPermissions()
+	isSquashed := request.hasRootSquash && (request.Uid == 0 || request.Gid == 0)
+	if !isSquashed && permissions.IsGrantedWithAnyGroups(request.Uid, request.Gid, access) || permissions.IsGrantedToEveryone(access) {
 		return nil
 	}
-	return check(request.getCaller())
+	caller := request.getCaller()
+	if request.hasRootSquash {
+		caller = permission.SquashRoot(caller)
+	}
+	return permission.CheckAccess(caller, access, permissions)
 }
 
 // getRequiredAccess returns the access that request needs to the fragment that it addresses.

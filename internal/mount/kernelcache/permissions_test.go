@@ -20,7 +20,7 @@ func TestEquivalentPermissionsGrantTheSameAccess(t *testing.T) {
 		}
 		equivalentCount++
 		for _, access := range []permission.Access{permission.Search, permission.Write, permission.Read} {
-			if permission.IsGranted(caller, access, old.mode, old.uid, old.gid) != permission.IsGranted(caller, access, current.mode, current.uid, current.gid) ||
+			if permission.IsGranted(caller, access, permission.Attributes{Mode: old.mode, UID: old.uid, GID: old.gid}) != permission.IsGranted(caller, access, permission.Attributes{Mode: current.mode, UID: current.uid, GID: current.gid}) ||
 				(old.mode^current.mode)&0o7000 != 0 {
 				t.Fatalf("%+v and %+v are equivalent for %v, but differ in access %d or a special bit", old, current, caller, access)
 			}

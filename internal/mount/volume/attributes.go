@@ -10,6 +10,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -27,6 +28,7 @@ func buildAttributes(view session.View, buffer *filebuffer.Buffer) Attributes {
 		Size: buffer.GetSize(inode), AtimeNs: inode.AtimeNs, MtimeNs: inode.MtimeNs, CtimeNs: inode.CtimeNs,
 		DataVersion: inode.DataVersion, Expiry: view.Expiry, IsPathOnly: view.IsPathOnly, IsPinned: view.IsPinned, IsSealed: fragment.IsSealed(inode.Id),
 	}
+	attributes.ACL = permission.FindACL(inode, permission.AccessACLXattr)
 	attributes.AllocatedBytes = buffer.GetAllocatedBytes(inode)
 	switch {
 	case fragment.IsDirectory(inode.Id):

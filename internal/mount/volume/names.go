@@ -77,7 +77,7 @@ func CheckNameChange(caller *pb.Credentials, directory, child Attributes) error 
 	switch {
 	case !fragment.IsDirectory(directory.ID):
 		return syscall.ENOTDIR
-	case !permission.IsGranted(caller, permission.Write|permission.Search, directory.Mode, directory.UID, directory.GID):
+	case !permission.IsGranted(caller, permission.Write|permission.Search, directory.GetPermissions()):
 		return syscall.EACCES
 	case child.ID != 0 && permission.NeedsOwnedChild(caller, directory.Mode, directory.UID) && !permission.HasOwnerRights(caller, child.UID, child.GID):
 		return syscall.EPERM

@@ -49,7 +49,7 @@ func (volume *Volume) readPermittedLinks(ctx context.Context, caller *pb.Credent
 	if err != nil {
 		return nil, err
 	}
-	if !permission.IsGranted(caller, access, attributes.Mode, attributes.UID, attributes.GID) {
+	if !permission.IsGranted(caller, access, attributes.GetPermissions()) {
 		return nil, syscall.EACCES
 	}
 	return volume.getLinks(ctx, view)

@@ -14,6 +14,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -61,7 +62,7 @@ func (volume *Volume) ListSubdirectories(ctx context.Context, directory uint64) 
 // CountTree is LocateTree for at most maxEntryCount fragments below root. It does not list directories that
 // mayList refuses, or that a mount is creating files in, and it skips what is unreachable. After an error, the count
 // has what was found before. rootPath is for Refusals.
-func (volume *Volume) CountTree(ctx context.Context, root uint64, rootPath string, maxEntryCount uint64, mayList func(mode, uid, gid uint32) bool) (TreeCount, error) {
+func (volume *Volume) CountTree(ctx context.Context, root uint64, rootPath string, maxEntryCount uint64, mayList func(permission.Attributes) bool) (TreeCount, error) {
 	count := TreeCount{Distribution: newDistribution(), Seals: map[*pb.Seal]struct{}{}}
 	var mutex sync.Mutex
 	var entryCount uint64
@@ -83,7 +84,7 @@ func (volume *Volume) CountTree(ctx context.Context, root uint64, rootPath strin
 			return nil
 		}
 		// A directory that leads to this site's files is pinned here, with its permissions.
-		if pinned, err := volume.GetAttributes(ctx, id); err == nil && mayList(pinned.Mode, pinned.UID, pinned.GID) {
+		if pinned, err := volume.GetAttributes(ctx, id); err == nil && mayList(pinned.GetPermissions()) {
 			entries, _ := volume.ListReachableSubdirectories(ctx, id) // The count is partial in any case.
 			return walk.processEntries(ctx, id, entries)
 		}
@@ -95,7 +96,7 @@ func (volume *Volume) CountTree(ctx context.Context, root uint64, rootPath strin
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		if !mayList(directory.Mode, directory.Uid, directory.Gid) || directory.Writer != nil || entryCount+directory.EntryCount > maxEntryCount {
+		if !mayList(permission.GetAttributes(directory)) || directory.Writer != nil || entryCount+directory.EntryCount > maxEntryCount {
 			count.IsPartial = true
 			return false
 		}

@@ -238,8 +238,10 @@ func (changer *treeChanger) visitDirectory(directory *treeEntry) (isComplete boo
 
 // getAccess returns which of permission.Read and permission.Search the caller has if directory has mode.
 func (changer *treeChanger) getAccess(directory *treeEntry, mode uint32) (granted permission.Access) {
+	attributes := permission.GetAttributes(directory.Inode)
+	attributes.Mode = mode
 	for _, access := range []permission.Access{permission.Read, permission.Search} {
-		if permission.IsGranted(changer.Caller, access, mode, directory.Inode.Uid, directory.Inode.Gid) {
+		if permission.IsGranted(changer.Caller, access, attributes) {
 			granted |= access
 		}
 	}

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -11,7 +12,9 @@ type Attributes struct {
 	ID uint64
 	// Mode includes the S_IFMT bits.
 	Mode, UID, GID, Rdev, LinkCount uint32
-	Size                            uint64
+	// ACL is the access ACL.
+	ACL  permission.ACL
+	Size uint64
 	// AllocatedBytes is Size without the holes.
 	AllocatedBytes            uint64
 	AtimeNs, MtimeNs, CtimeNs int64
@@ -34,6 +37,11 @@ type Attributes struct {
 	// IsSealed reports that the inode is in a sealed tree. Its attributes and bytes never change, so they
 	// may be cached beyond Expiry, except those of its root.
 	IsSealed bool
+}
+
+// GetPermissions returns the attributes that decide who may access the inode.
+func (attributes *Attributes) GetPermissions() permission.Attributes {
+	return permission.Attributes{Mode: attributes.Mode, UID: attributes.UID, GID: attributes.GID, ACL: attributes.ACL}
 }
 
 // Entry is the result of a lookup or of the creation of a name.

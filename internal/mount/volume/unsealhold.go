@@ -83,7 +83,7 @@ type heldSubtree struct {
 // listHeldSubtrees returns those subtrees of the sealed directory source that a restore to target adds to a held directory.
 func (volume *Volume) listHeldSubtrees(ctx context.Context, caller *pb.Credentials, source uint64, target RestoreTarget) (subtrees []heldSubtree, err error) {
 	grant, err := volume.inspectFragment(ctx, target.Directory)
-	if err != nil || !permission.IsGranted(volume.getEffectiveCaller(caller), permission.Search, grant.Inode.Mode, grant.Inode.Uid, grant.Inode.Gid) {
+	if err != nil || !permission.IsGranted(volume.getEffectiveCaller(caller), permission.Search, permission.GetAttributes(grant.Inode)) {
 		return nil, err
 	}
 	addSubtree := func(node uint64) {

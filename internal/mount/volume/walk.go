@@ -13,6 +13,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -29,7 +30,7 @@ const (
 type Subtree struct {
 	Root uint64
 	// Permit, if not nil, is called for each inode, concurrently. An error ends the operation.
-	Permit func(mode, uid, gid uint32) error
+	Permit func(permission.Attributes) error
 	// Report, if not nil, is called serially when the progress changes. It must not block.
 	Report func(Progress)
 }
@@ -151,7 +152,7 @@ func (walk *walk) startTask(task func() error) error {
 
 func (walk *walk) checkPermission(inode *pb.Inode) error {
 	if permit := walk.subtree.Permit; permit != nil {
-		if err := permit(inode.Mode, inode.Uid, inode.Gid); err != nil {
+		if err := permit(permission.GetAttributes(inode)); err != nil {
 			return fmt.Errorf("%q: %w", walk.formatInodePath(inode), err)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -26,10 +27,10 @@ func TestMoveAndHoldIncludeFileRenamedWithinSubtree(t *testing.T) {
 		requireErrno(t, handle.Release(ctx), 0)
 		var mutex sync.Mutex
 		visitCount := 0
-		subtree := Subtree{Root: shot, Permit: func(mode, _, _ uint32) error {
+		subtree := Subtree{Root: shot, Permit: func(inode permission.Attributes) error {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if mode&0o777 != workMode {
+			if inode.Mode&0o777 != workMode {
 				return nil
 			}
 			if visitCount++; visitCount != 2 { // The first visit is that of checkTreePermission.

@@ -1,4 +1,4 @@
-// Package permission evaluates POSIX permission bits and Linux's capabilities.
+// Package permission evaluates POSIX permission bits, POSIX ACLs and Linux's capabilities.
 package permission
 
 import (
@@ -54,28 +54,23 @@ func IsGivenAway(caller *pb.Credentials, change *pb.SetAttributes, uid, gid uint
 		change.Gid != nil && *change.Gid != gid && !IsMember(caller, *change.Gid) && !mayBeUnknownMember(caller, *change.Gid)
 }
 
-// IsGranted reports whether caller has all of access to an inode with the given mode, uid and gid.
+// IsGranted reports whether caller has all of access to inode.
 // Only the kernel checks that a file which a privileged caller executes has an execute bit.
-func IsGranted(caller *pb.Credentials, access Access, mode, uid, gid uint32) bool {
-	const userShift, groupShift = 6, 3
-	hasBits := func(shift int) bool { return Access(mode>>shift)&access == access }
-	isReading := access == Read || mode&syscall.S_IFMT == syscall.S_IFDIR && access&Write == 0
+func IsGranted(caller *pb.Credentials, access Access, inode Attributes) bool {
+	isReading := access == Read || inode.Mode&syscall.S_IFMT == syscall.S_IFDIR && access&Write == 0
 	switch {
-	case HasCapabilityFor(caller, unix.CAP_DAC_OVERRIDE, uid, gid), isReading && HasCapabilityFor(caller, unix.CAP_DAC_READ_SEARCH, uid, gid):
+	case HasCapabilityFor(caller, unix.CAP_DAC_OVERRIDE, inode.UID, inode.GID),
+		isReading && HasCapabilityFor(caller, unix.CAP_DAC_READ_SEARCH, inode.UID, inode.GID):
 		return true
-	case caller.Uid == uid:
-		return hasBits(userShift)
-	case mayBeUnknownMember(caller, gid) && caller.Gid != gid:
-		return hasBits(groupShift) || hasBits(0)
-	case IsMember(caller, gid):
-		return hasBits(groupShift)
+	case caller.Uid == inode.UID:
+		return inode.hasAccess(userShift, access)
 	}
-	return hasBits(0)
+	return inode.isGrantedToNonOwner(caller, access)
 }
 
 // CheckAccess returns EACCES unless IsGranted.
-func CheckAccess(caller *pb.Credentials, access Access, mode, uid, gid uint32) error {
-	if !IsGranted(caller, access, mode, uid, gid) {
+func CheckAccess(caller *pb.Credentials, access Access, inode Attributes) error {
+	if !IsGranted(caller, access, inode) {
 		return syscall.EACCES
 	}
 	return nil
@@ -84,17 +79,17 @@ func CheckAccess(caller *pb.Credentials, access Access, mode, uid, gid uint32) e
 // NewSubtreeCheck returns the check that an operation on a subtree makes for each inode: caller needs
 // access to it, and must be able to list a directory. The owner passes, since it could change the mode.
 // It returns nil for a caller who has every access.
-func NewSubtreeCheck(caller *pb.Credentials, access Access) func(mode, uid, gid uint32) error {
+func NewSubtreeCheck(caller *pb.Credentials, access Access) func(Attributes) error {
 	if HasCapability(caller, unix.CAP_DAC_OVERRIDE) {
 		return nil
 	}
-	return func(mode, uid, gid uint32) error {
+	return func(inode Attributes) error {
 		switch {
-		case uid == caller.GetUid():
+		case inode.UID == caller.GetUid():
 			return nil
-		case mode&syscall.S_IFMT == syscall.S_IFDIR:
-			return CheckAccess(caller, access|Read|Search, mode, uid, gid)
+		case inode.Mode&syscall.S_IFMT == syscall.S_IFDIR:
+			return CheckAccess(caller, access|Read|Search, inode)
 		}
-		return CheckAccess(caller, access, mode, uid, gid)
+		return CheckAccess(caller, access, inode)
 	}
 }

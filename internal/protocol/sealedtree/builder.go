@@ -213,7 +213,7 @@ func (build *builder) addSealedNodes(nodes []*builtNode) error {
 	for _, node := range nodes {
 		stored, err := tree.decodeNode(node.source)
 		if err == nil && permit != nil {
-			err = permit(stored.Inode.Mode, stored.Inode.Uid, stored.Inode.Gid)
+			err = permit(permission.GetAttributes(stored.Inode))
 		}
 		if err != nil {
 			return fmt.Errorf("%q: %w", build.formatPath(node), err)

@@ -109,8 +109,8 @@ func CheckRemovable(cluster Cluster, caller *pb.Credentials, root uint64) error 
 		if err != nil {
 			return err
 		}
-		mode, uid, gid := directory.Inode.Mode, directory.Inode.Uid, directory.Inode.Gid
-		isRemovable := checkDirectory == nil || checkDirectory(mode, uid, gid) == nil
+		mode, uid := directory.Inode.Mode, directory.Inode.Uid
+		isRemovable := checkDirectory == nil || checkDirectory(permission.GetAttributes(directory.Inode)) == nil
 		if isRemovable && permission.NeedsOwnedChild(caller, mode, uid) {
 			child, err := tree.decodeNode(name.entry.Child)
 			if err != nil {

@@ -114,7 +114,7 @@ func CheckFreeze(caller *pb.Credentials, inode *pb.Inode, target *pb.FreezeTarge
 		return syscall.EROFS
 	case inode.Seal != nil:
 		return checkAbsorption(caller, inode)
-	case permit != nil && permit(inode.Mode, inode.Uid, inode.Gid) != nil:
+	case permit != nil && permit(permission.GetAttributes(inode)) != nil:
 		return syscall.EACCES
 	case caller.GetIsChecked() && access&permission.Write != 0 && inode.EntryCount > 0 && permission.NeedsOwnedChild(caller, inode.Mode, inode.Uid):
 		return syscall.EACCES // The sealer could delete the tree, and with it the entries of other users.

@@ -72,7 +72,7 @@ func isFence(operation *pb.Operation) bool {
 }
 
 func checkAccess(caller *pb.Credentials, inode *pb.Inode, access permission.Access) error {
-	return permission.CheckAccess(caller, access, inode.Mode, inode.Uid, inode.Gid)
+	return permission.CheckAccess(caller, access, permission.GetAttributes(inode))
 }
 
 func hasOwnerRights(caller *pb.Credentials, inode *pb.Inode) bool {
