@@ -25,6 +25,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Direct reads](direct-reads.md)
 - [Calls that hold the lock which an expiration needs](directory-lock-deadlock.md)
 - [Earlier figures](earlier-figures.md)
+- [Why `read` does not use the page cache by default](exact-cached-reads.md)
 - [Extent layout on disk](extent-layout.md)
 - [Where an extent's owner is recorded](extent-ownership.md)
 - [Replicating, fetching and collecting extents without a Raft record](extent-replication.md)

@@ -69,25 +69,56 @@ func (inode *Inode) SeekToEnd(thread *Thread) (uint64, error) {
 	return inode.attributes.Size, err
 }
 
-// Splice is filemap_splice_read of one block, which takes the page and then the size.
+// Splice is filemap_splice_read of one block.
 func (inode *Inode) Splice(thread *Thread, offset uint64) (Block, error) {
-	if offset >= inode.attributes.Size {
-		return 0, io.EOF
+	blocks, err := inode.readBatch(thread, offset, offset+BlockSize)
+	if err != nil {
+		return 0, err
+	}
+	return blocks[0], nil
+}
+
+// ReadCached is read(2) of the bytes from start to end, on a handle without FOPEN_DIRECT_IO of a mount with FUSE_AUTO_INVAL_DATA.
+func (inode *Inode) ReadCached(thread *Thread, start, end uint64) (blocks []Block, err error) {
+	_, err = inode.getAttributes(thread, UseSeek)
+	for err == nil && start < end {
+		var batch []Block
+		thread.Step()
+		batch, err = inode.readBatch(thread, start, end)
+		blocks, start = append(blocks, batch...), start+uint64(len(batch))*BlockSize
+	}
+	if errors.Is(err, io.EOF) {
+		return blocks, nil
+	}
+	return blocks, err
+}
+
+// readBatch is one round of filemap_read or filemap_splice_read, which takes the consecutive pages that are up to date, and then the size.
+func (inode *Inode) readBatch(thread *Thread, start, end uint64) (blocks []Block, err error) {
+	if start >= inode.attributes.Size {
+		return nil, io.EOF
 	}
 	thread.Step()
-	found := inode.pages[offset/PageSize]
+	found := inode.pages[start/PageSize]
 	if found == nil || !found.isUpToDate {
-		var err error
-		if found, err = inode.getPage(thread, offset/PageSize); err != nil {
-			return 0, err
+		if found, err = inode.getPage(thread, start/PageSize); err != nil {
+			return nil, err
 		}
 		found.isLocked = false
 	}
-	thread.Step()
-	if offset >= inode.attributes.Size {
-		return 0, io.EOF
+	var batch []*page
+	for ; found != nil && found.isUpToDate && found.index*PageSize < end; found = inode.pages[found.index+1] {
+		batch = append(batch, found)
 	}
-	return found.blocks[offset%PageSize/BlockSize], nil
+	thread.Step()
+	end = min(end, inode.attributes.Size, (batch[len(batch)-1].index+1)*PageSize)
+	if start >= end {
+		return nil, io.EOF
+	}
+	for offset := start; offset < end; offset += BlockSize {
+		blocks = append(blocks, batch[offset/PageSize-batch[0].index].blocks[offset%PageSize/BlockSize])
+	}
+	return blocks, nil
 }
 
 // mapPage returns in a step in which the page of offset is mapped. It is filemap_fault, which ignores its first failure.

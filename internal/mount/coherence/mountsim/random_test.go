@@ -144,7 +144,6 @@ func checkSeeds(t *testing.T, load workload, machine machine) {
 
 // The model would be worthless if it missed what a real kernel shows. A fix of one of these issues must remove its case.
 func TestKnownIssuesAreReproduced(t *testing.T) {
-	const maxSeed = 5000
 	for name, issue := range map[string]struct {
 		load    workload
 		machine string
@@ -155,16 +154,20 @@ func TestKnownIssuesAreReproduced(t *testing.T) {
 		"332":        {workload{threads: openingThreads, isUntraceable: true}, "preempted", lostData},
 		"336":        {workloads["appends"], "preempted", failedFault},
 	} {
-		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(maxSeed) {
-				for _, found := range runSimulation(t, issue.load, machines[issue.machine].stalls, seed).violations {
-					if found.kind == issue.kind {
-						t.Logf("seed %d: %s", seed, found.message)
-						return
-					}
-				}
-			}
-			t.Errorf("no seed below %d has the violation %q", maxSeed, issue.kind)
-		})
+		t.Run(name, func(t *testing.T) { findViolation(t, issue.load, machines[issue.machine], issue.kind) })
 	}
+}
+
+// findViolation fails unless some seed has a violation of kind.
+func findViolation(t *testing.T, load workload, machine machine, kind violationKind) {
+	const maxSeed = 5000
+	for seed := range uint64(maxSeed) {
+		for _, found := range runSimulation(t, load, machine.stalls, seed).violations {
+			if found.kind == kind {
+				t.Logf("seed %d: %s", seed, found.message)
+				return
+			}
+		}
+	}
+	t.Errorf("no seed below %d has the violation %q", maxSeed, kind)
 }
