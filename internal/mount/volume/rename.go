@@ -92,9 +92,9 @@ func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, na
 		case child == 0, !isRequiredChild(ctx, child):
 			return syscall.ENOENT
 		case isDirectory && !fragment.IsDirectory(child):
-			return syscall.ENOTDIR
+			return volume.chooseRemovalError(ctx, caller, syscall.ENOTDIR, current...)
 		case !isDirectory && fragment.IsDirectory(child):
-			return syscall.EISDIR
+			return volume.chooseRemovalError(ctx, caller, syscall.EISDIR, current...)
 		}
 		if err := volume.checkRemovedChild(ctx, child); err != nil {
 			return err
@@ -107,7 +107,8 @@ func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, na
 		if remove.ChildVersion, err = volume.fetchRequiredVersion(ctx, child); err != nil {
 			return err
 		}
-		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: claimant, Kind: &pb.Mutation_Remove{Remove: remove}}, child)
+		err = volume.mutateRemoving(ctx, &pb.Mutation{Credentials: claimant, Kind: &pb.Mutation_Remove{Remove: remove}}, child)
+		return volume.chooseRemovalError(ctx, caller, err, current...)
 	})
 }
 
@@ -156,7 +157,8 @@ func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source
 		if err != nil {
 			return err
 		}
-		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: claimant, Kind: &pb.Mutation_Rename{Rename: rename}}, replaced)
+		err = volume.mutateRemoving(ctx, &pb.Mutation{Credentials: claimant, Kind: &pb.Mutation_Rename{Rename: rename}}, replaced)
+		return volume.chooseRenameError(ctx, caller, err, rename, current)
 	})
 }
 
