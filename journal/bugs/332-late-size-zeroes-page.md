@@ -59,5 +59,19 @@ sleeps outside `truncate_pagecache`, has exited, or has run for 1 ms. The model 
 **Cost.** Nothing for an unchanged size. Otherwise one record, and a read of `/proc` if another thread opens the file or more than four records collect. A page fault beside such a stall can get `SIGBUS` (336): 3 of those 600 runs did.
 
 **What remains.** An untraceable thread shows no state, and the model still loses a store with one. Run time is no proof on a hypervisor that hides its pauses. A CREATE is not recorded, and an own extension keeps the padded page that the late truncation zeroes.
-The model also lost a store into the range that a stalled `fallocate` of the same mount was adding (`mixed/paused`, seed 95, 1 of 150 runs): the mount raises the size early, and that call then truncates the new range.
-A fix must drop the padded page at an extension and withhold those pages until the call has ended. That was not built, because the call itself waits for their READ, which would then have to fail.
+
+## A stalled `fallocate` of the same mount
+
+After the reply, recent kernels zero the range from their own size to the new one. A `stat` can return the new size before that, so a store into the range was lost: in 11 of 4,000 runs of four workloads, 10 of them in the new `allocations`.
+I had thought that a fix must withhold those pages until the call has ended, which fails, because the call itself waits for their READ. It is enough that the call finds nothing to zero.
+
+| Option | Runs that saved wrong bytes | Runs with a dirty page without the write lease |
+|---|---|---|
+| Before | 11 of 4,000 | 2 |
+| If a descriptor can store, raise the kernel's size before the reply, without waiting behind a READ | 0 of 4,000 | 3 |
+| **The same, and a recall no longer waits for that call** | 0 of 3,750 | 1, in `mixed` |
+
+A recall that waits for a resize lets a READ through without the write lease after 250 ms. A call that zeroes nothing needs no READ, so it needs no such wait either.
+The kernel then also no longer zeroes what a mapping has stored past the old end, so the padded page is dropped before the extension.
+
+**Cost.** One notification for each extension of a file that is open with `O_RDWR`. Under stalls, `locked` had 187 wrong positions (310) in 600 runs instead of 141, and without stalls none.

@@ -42,7 +42,11 @@ type TruncationApplied struct {
 type TruncationFinished struct{ event }
 
 // AllocationFinished precedes the reply to a successful FALLOCATE.
-type AllocationFinished struct{ event }
+type AllocationFinished struct {
+	event
+	// IsRaised states that the kernel has the new size already, so that the call waits for no READ.
+	IsRaised bool
+}
 
 // ResizeDecided states whether a truncation or an extension leaves the kernel the marker, or has it apply the true size.
 type ResizeDecided struct {
@@ -75,7 +79,7 @@ func (file *File) handleTruncationEvent(now Instant, event Event) ActionSet {
 		state.count--
 		state.finishedAt, state.isApplied = now, false
 	case AllocationFinished:
-		state.finishedAt = now
+		state.finishedAt, state.isPending = now, state.isPending && !event.IsRaised
 	case ResizeDecided:
 		state.isPending = !event.IsMarked
 		state.resizeCount++

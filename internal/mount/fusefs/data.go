@@ -160,7 +160,7 @@ func (fs *fileSystem) allocateRange(request request) error {
 }
 
 func (fs *fileSystem) extendFile(request request, file *openFile, size uint64) error {
-	extension := fs.cache.BeginExtension(request.id, fs.beginLockedCall(request, request.id))
+	extension := fs.cache.BeginExtension(request.id, size, fs.beginLockedCall(request, request.id))
 	ctx := uninterruptible
 	if file.isSynchronous {
 		ctx = volume.WithSynchronousChange(ctx)

@@ -50,7 +50,7 @@ func TestPageIsNotFilledWhileACallMayStoreAnOutdatedSize(t *testing.T) {
 			return oldSize - 1
 		},
 		"extension": func(file *stalledFile, call *LockedCall) uint64 {
-			file.cache.BeginExtension(file.id, call).FinishExtension(oldSize + 1)
+			file.cache.BeginExtension(file.id, oldSize+1, call).FinishExtension(oldSize + 1)
 			return oldSize + 1
 		},
 	} {

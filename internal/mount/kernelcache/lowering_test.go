@@ -29,7 +29,7 @@ func TestPageThatALookupWillDiscardIsNotFilledForStores(t *testing.T) {
 func TestOlderAttributesDoNotUndoAnExtension(t *testing.T) {
 	file := openLeasedFile(100)
 	grant, attributes := file.cache.BeginGrant(), file.buildAttributes()
-	file.cache.BeginExtension(file.id, new(LockedCall)).FinishExtension(200)
+	file.cache.BeginExtension(file.id, 200, new(LockedCall)).FinishExtension(200)
 	grant.AddAttributes(file.id, &attributes)
 	file.cache.updateNode(file.id, func(node *node) {
 		if announced := node.pages.kernel.GetAnnouncedSize(); announced != 200 {

@@ -59,7 +59,7 @@ func TestExtensionOfAContendedFileLeavesTheMarker(t *testing.T) {
 		node.pages.handleEvent(coherence.MarkerSet{})
 		node.pages.handleEvent(coherence.ReplyPrepared{Size: 100, IsRevocable: true})
 	})
-	if file.cache.BeginExtension(file.id, new(LockedCall)).FinishExtension(200); file.raisedSize.Load() != SizeMarker {
+	if file.cache.BeginExtension(file.id, 200, new(LockedCall)).FinishExtension(200); file.raisedSize.Load() != SizeMarker {
 		t.Errorf("the kernel's size was raised to %d, expected the marker", file.raisedSize.Load())
 	}
 }

@@ -60,12 +60,17 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 	return write
 }
 
-// BeginExtension precedes call's fallocate(2). FinishExtension must follow. The padding of the last page is
-// right for an extension with zeros, so that page is kept.
-func (cache *Cache) BeginExtension(file uint64, call *LockedCall) *Write {
+// BeginExtension precedes call's fallocate(2) up to size. FinishExtension must follow. The padding of the last page is
+// right for an extension with zeros, so that page is kept unless a mapping can have stored into its padding.
+func (cache *Cache) BeginExtension(file, size uint64, call *LockedCall) *Write {
 	write := cache.BeginWrite(file, uint32(call.thread), 0, 0, false)
 	write.maxEnd, write.hasLock, write.Call = 0, true, call
-	cache.updateNode(file, func(node *node) { node.pages.fillsHeldUntil = 0 })
+	cache.updateNode(file, func(node *node) {
+		node.pages.fillsHeldUntil = 0
+		if node.pages.mayHaveStores() {
+			write.maxEnd = size
+		}
+	})
 	return write
 }
 
@@ -223,9 +228,10 @@ func (write *Write) RecordCommit() {
 	write.cache.reportEvent(write.file, coherence.WriteCommitted{End: write.committedEnd})
 }
 
-// FinishExtension records that the kernel raises its size to size after the reply, which is 0 after a failure. Recent kernels
-// then wait for each READ in the new range and ignore all sizes meanwhile, as they do after a truncation.
+// FinishExtension records that the kernel raises its size to size after the reply, which is 0 after a failure. Unless they have
+// that size already, recent kernels then wait for each READ in the new range and ignore all sizes meanwhile, as after a truncation.
 func (write *Write) FinishExtension(size uint64) {
+	isRaised := write.raiseBeforeExtensionReply(size)
 	var imposed *imposedSize
 	write.cache.updateNode(write.file, func(node *node) {
 		if size > node.pages.kernel.GetLowerBound() {
@@ -235,8 +241,24 @@ func (write *Write) FinishExtension(size uint64) {
 	if write.recordEnd(size, size > 0, false); size > 0 {
 		write.cache.reportEvent(write.file, coherence.AllocationFinished{})
 		write.cache.markIfContended(write.file, imposed)
-		write.cache.reportEvent(write.file, coherence.AllocationFinished{})
+		write.cache.reportEvent(write.file, coherence.AllocationFinished{IsRaised: isRaised})
 	}
+}
+
+// raiseBeforeExtensionReply gives the kernel size, which the file now has. Otherwise the call would zero the new range whenever its
+// thread runs, and with it the stores that another thread has made there since it learned of that size.
+func (write *Write) raiseBeforeExtensionReply(size uint64) (mustRaise bool) {
+	write.cache.updateNode(write.file, func(node *node) {
+		pages := &node.pages
+		mustRaise = pages.storerCount > 0 && size > pages.kernel.GetLowerBound() && !pages.kernel.IsMarked()
+		if mustRaise {
+			pages.handleEvent(coherence.RaiseBegun{Size: size})
+		}
+	})
+	if mustRaise {
+		write.cache.raiseAroundReads(write.file, size)
+	}
+	return mustRaise
 }
 
 // recordEnd ends the write. With hasEffect, the kernel raises its size to kernelEnd after the reply, except perhaps with mustRaise.

@@ -30,7 +30,7 @@ check_mutant padding-kept-at-append 'RandomRuns/appends/(busy|idle)' 'zeros|lost
 check_mutant fill-without-write-lease RandomRuns/stores/idle 'lost data' \
   mount/kernelcache/stores.go 'if !isNeeded {' 'if true {'
 
-check_mutant imposed-size-ignored RandomRuns/appends/starved 'lost data|zeros in a mapping|early end of file' \
+check_mutant imposed-size-ignored RandomRuns/appends/starved 'lost data|zeros in a mapping' \
   mount/kernelcache/lockedcall.go 'imposed != nil && node.pages.userCount > 0 {' 'imposed != nil && false {'
 
 check_mutant replied-size-ignored RandomRuns/opens/preempted 'lost data|zeros in a mapping' \
@@ -44,5 +44,8 @@ check_mutant no-hold-under-lock RandomRuns/locked/idle 'wrong position' \
 
 check_mutant allocation-unprepared RandomRuns/locked/idle 'wrong position' \
   mount/kernelcache/lockedsize.go 'cache.backend.AcquireWriteLease(ctx, file) == nil' 'false'
+
+check_mutant no-raise-before-allocation RandomRuns/allocations/paused 'the saved blocks are' \
+  mount/kernelcache/write.go 'mustRaise = pages.storerCount > 0 &&' 'mustRaise = false &&'
 
 wait_for_mutants

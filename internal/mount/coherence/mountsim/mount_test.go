@@ -186,7 +186,7 @@ func (mount mount) Write(request *kernelmodel.Request, kernelOffset uint64, bloc
 }
 
 func (mount mount) Allocate(request *kernelmodel.Request, size uint64) error {
-	extension := mount.cache.BeginExtension(fileID, mount.beginLockedCall(request))
+	extension := mount.cache.BeginExtension(fileID, size, mount.beginLockedCall(request))
 	mount.write(extension, func(file *content) { file.resize(max(file.getSize(), size)) })
 	extension.FinishExtension(size)
 	return nil

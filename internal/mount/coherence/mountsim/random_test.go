@@ -83,6 +83,10 @@ var workloads = map[string]workload{
 			{(*sim).load}, {(*sim).splice}, attributeReads,
 		},
 	},
+	"allocations": {
+		handles: []kernelcache.HandleKind{readWrite},
+		threads: [][]operation{{(*sim).allocate}, {(*sim).store}, {(*sim).stat, (*sim).walkPath}, {(*sim).readRemotely}},
+	},
 	"opens": {threads: openingThreads},
 	"locked": {
 		handles: []kernelcache.HandleKind{appending}, hasLock: true,
