@@ -49,7 +49,7 @@ func (volume *Volume) chooseRenameError(ctx context.Context, caller *pb.Credenti
 	}
 	if caller.GetIsChecked() && errors.Is(err, syscall.ENOTEMPTY) && fragment.ReparentsDirectory(rename) {
 		moved, readErr := volume.GetPermissions(ctx, rename.Source.Child)
-		if readErr == nil && !permission.IsGranted(volume.getEffectiveCaller(caller), permission.Write, moved.Mode, moved.UID, moved.GID) {
+		if readErr == nil && !permission.IsGranted(volume.getEffectiveCaller(caller), permission.Write, moved.GetPermissions()) {
 			err = syscall.EACCES
 		}
 	}
