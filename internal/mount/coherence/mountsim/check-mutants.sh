@@ -30,7 +30,7 @@ check_mutant padding-kept-at-append 'RandomRuns/appends/(busy|idle)' 'zeros|lost
 check_mutant fill-without-write-lease RandomRuns/stores/idle 'lost data' \
   mount/kernelcache/stores.go 'if !isNeeded {' 'if true {'
 
-check_mutant imposed-size-ignored RandomRuns/appends/starved 'lost data|zeros in a mapping' \
+check_mutant imposed-size-ignored RandomRuns/modes/starved 'the saved blocks are|zeros in a mapping' \
   mount/kernelcache/lockedcall.go 'imposed != nil && node.pages.userCount > 0 {' 'imposed != nil && false {'
 
 check_mutant replied-size-ignored RandomRuns/opens/preempted 'lost data|zeros in a mapping' \

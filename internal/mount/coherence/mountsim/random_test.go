@@ -87,6 +87,10 @@ var workloads = map[string]workload{
 		handles: []kernelcache.HandleKind{readWrite},
 		threads: [][]operation{{(*sim).allocate}, {(*sim).store}, {(*sim).stat, (*sim).walkPath}, {(*sim).readRemotely}},
 	},
+	"modes": {
+		handles: []kernelcache.HandleKind{readWrite},
+		threads: [][]operation{{(*sim).changeMode}, {(*sim).store, (*sim).load}, {(*sim).stat}, {(*sim).appendRemotely}},
+	},
 	"opens": {threads: openingThreads},
 	"locked": {
 		handles: []kernelcache.HandleKind{appending}, hasLock: true,
