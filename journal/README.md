@@ -105,6 +105,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Taking over work trees](takeover.md)
 - [Following the paths in text files](text-references.md)
 - [Transport: framed TLS instead of gRPC](transport.md)
+- [The trash](trash.md)
 - [Recursive commands at the owners](tree-commands.md)
 - [Remote reads of a directory without a lease](unleased-directories.md)
 - [Untraceable callers are refused by default](untraceable-callers.md)

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/lab/sim"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
@@ -64,11 +65,16 @@ func listFailures(output string) (failures []string) {
 }
 
 func startTreeCluster(t *testing.T, siteCount int) *harness.Cluster {
+	topology := buildTopology(siteCount, 1)
+	topology.SetRTT(10 * time.Millisecond)
+	return startClusterForUsers(t, topology)
+}
+
+// startClusterForUsers starts a cluster whose mounts and program each user can reach.
+func startClusterForUsers(t *testing.T, topology *sim.Topology) *harness.Cluster {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can act as other users")
 	}
-	topology := buildTopology(siteCount, 1)
-	topology.SetRTT(10 * time.Millisecond)
 	cluster := harness.StartCluster(t, topology)
 	for _, directory := range []string{string(cluster.Directory), filepath.Dir(string(cluster.Directory)), filepath.Dir(string(harness.Program))} {
 		harness.RequireNoError(t, os.Chmod(directory, 0o755))

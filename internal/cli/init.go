@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +21,7 @@ const (
 	certificateDirectoryName = "certs"
 	defaultNodePort          = "7400"
 	defaultShardCount        = 256
+	defaultTrashRetention    = 24 * time.Hour
 )
 
 func newInitCommand() *cobra.Command {
@@ -70,6 +72,7 @@ the default port is ` + defaultNodePort + `. "roamfs cert issue" makes the certi
 	flags.StringArrayVar(&siteArguments, "site", nil, "a site's name and its nodes' addresses; repeat for each site")
 	flags.StringVar(&config.Name, "name", "roamfs", "name of the cluster")
 	flags.Uint32Var(&config.ShardCount, "shards", defaultShardCount, "number of shards at each site; it cannot change later")
+	flags.DurationVar(&config.TrashRetention.Duration, "trash-retention", defaultTrashRetention, "how long removed and replaced files can be restored; 0 turns the trash off")
 	flags.StringVar(&outputDirectory, "dir", ".", "directory to write to")
 	markFlagsRequired(command, "site")
 	return command

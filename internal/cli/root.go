@@ -66,6 +66,7 @@ func newRootCommand() *cobra.Command {
 		newSealCommand(),
 		newUnsealCommand(),
 		newRestoreCommand(),
+		newTrashCommand(),
 		newGenerationCommand(),
 		newSiteCommand(),
 		newStatusCommand(),

@@ -19,6 +19,7 @@ type simUpOptions struct {
 	replacementTimeout                           time.Duration
 	hasLANFaults, hasCachedReads, isDetached     bool
 	onUnreachable                                unreachablePolicy
+	trashRetention                               time.Duration
 	hasMetrics                                   bool
 }
 
@@ -65,6 +66,7 @@ A topology file is TOML. Only the site names are required; flags override it:
 	flags.StringVar(&options.topologyPath, "topology", "", "TOML `file` that lists the sites and links")
 	flags.DurationVar(&options.replacementTimeout, "replacement-timeout", cluster.DefaultReplacementTimeout,
 		"how long a node is silent before its replicas are rebuilt on other nodes")
+	flags.DurationVar(&options.trashRetention, "trash-retention", 0, "how long removed and replaced files can be restored (default: no trash)")
 	flags.StringVar(&options.placement, "placement", cluster.PlacementByDemand,
 		`when fragments move: "demand", or "on-access" to measure the bouncing that "demand" prevents`)
 	flags.BoolVar(&options.hasCachedReads, "cached-reads", false, "start the mounts with --cached-reads")
@@ -131,6 +133,9 @@ func (o *simUpOptions) applyFlags(flags *pflag.FlagSet, topology *sim.Topology) 
 	}
 	if flags.Changed("replacement-timeout") {
 		topology.ReplacementTimeout.Duration = o.replacementTimeout
+	}
+	if flags.Changed("trash-retention") {
+		topology.TrashRetention.Duration = o.trashRetention
 	}
 	if flags.Changed("placement") {
 		topology.Placement = o.placement

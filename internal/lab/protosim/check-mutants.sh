@@ -195,4 +195,10 @@ check_mutant lock-revocation-at-proxy RandomLocks 'conflicts with|lost its deleg
 check_mutant lock-generation EachStepOfLockRevocation 'conflicts with|fenced lock|is_fenced true' \
   protocol/state/lockdelegation.go 'inode.LockGeneration > generation' 'false'
 
+check_mutant trash-keeps-local-extent RandomTrash 'references the missing extent' \
+  protocol/shard/trash.go 'isReleased(verdicts[index]) && trash.view.IsInTrash(claim.Extent)' 'claim == nil'
+
+check_mutant trash-keeps-foreign-extent TrashKeepsExtent 'references the missing extent' \
+  protocol/shard/trash.go '!slices.ContainsFunc(inode.ForeignTrash, mayExist)' 'mayExist != nil'
+
 wait_for_mutants

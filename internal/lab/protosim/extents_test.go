@@ -208,6 +208,7 @@ func (model *extentModel) receiveVerdicts(message *pb.Message) {
 			delete(model.replicas, replicaKey{finished.site, fragment.GetExtentID(claim.Extent)})
 			model.sim.checkOwners(fragment.GetShard(claim.File), []uint64{claim.File})
 			model.sim.checkSealedExtents()
+			model.sim.checkTrashExtents()
 		}
 	}
 }

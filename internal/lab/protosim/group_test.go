@@ -86,6 +86,7 @@ func (group *group) publishCommands(index uint64) {
 		if execute := command.GetExecute(); execute != nil && result.Code == pb.Code_CODE_OK && !result.IsDuplicate && !sim.isRecovering {
 			sim.model.applyExecute(execute, result.Created)
 		}
+		sim.checkNewEntries(group)
 	}
 }
 

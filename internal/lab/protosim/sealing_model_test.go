@@ -239,7 +239,7 @@ func (sim *simulation) checkSealedExtents() {
 			}
 		}
 	}
-	if len(sim.model.sealedRoots) > 0 {
+	if len(sim.model.sealedRoots) > 0 || sim.counts["shared extent"] > 0 {
 		for shard := range sim.shardCount {
 			sim.checkOwners(shard, slices.DeleteFunc(slices.Clone(sim.model.ids), func(id uint64) bool { return fragment.GetShard(id) != shard || fragment.IsDirectory(id) }))
 		}

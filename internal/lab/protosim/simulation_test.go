@@ -47,6 +47,7 @@ type simulation struct {
 	model   *model
 	extents extentModel
 	formats formatModel
+	trash   trashModel
 	// stepCount counts the instants with a send, a proposal, an apply or a staging, except for heartbeats.
 	stepCount    int
 	lastStepTime time.Duration

@@ -180,6 +180,7 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 		Logger: slog.New(slog.DiscardHandler), MovesOnAccess: sim.movesOnAccess, CacheBudget: &shard.CacheBudget{MaxBytes: 128 << 20},
 	}
 	config.Paging, config.Formats, sim.formats.lastNode = sim.paging, replica.node.formats, replica.node
+	config.GetTrashRetention = func() time.Duration { return sim.trash.retention }
 	config.FencedMounts = replica.node.fencedMounts
 	config.RelayPolicy, config.SelectRelayNode = sim.relayPolicy, replica.selectRelayNode
 	config.RemovedSites, config.Sites = sim.getRemovedSiteMask(), fragment.ListSites(sim.getLostSiteMask()&^sim.getRemovedSiteMask())

@@ -123,7 +123,7 @@ func (s *supervisor) loadOrCreateAuthority() (*pki.Authority, error) {
 func (s *supervisor) buildClusterConfig(source *process) (*cluster.Config, error) {
 	config := &cluster.Config{
 		Name: clusterName, ShardCount: s.topology.ShardCount, ReplacementTimeout: s.topology.ReplacementTimeout, Placement: s.topology.Placement,
-		ScrubPause: s.topology.ScrubPause, Generation: s.generation,
+		ScrubPause: s.topology.ScrubPause, TrashRetention: s.topology.TrashRetention, Generation: s.generation,
 	}
 	config.RemovedSites = slices.DeleteFunc(slices.Clone(s.removedSites), func(site cluster.Site) bool { return source != nil && site.Number == source.identity.Site })
 	for _, target := range s.getProcesses(KindNode) {

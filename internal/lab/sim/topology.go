@@ -64,9 +64,10 @@ type Topology struct {
 	// HasMetrics starts every process with --metrics-address, which costs a socket each. It is off because that address
 	// serves profiles to all local users. Set it to count or profile a workload (journal/regression-suite.md).
 	HasMetrics bool `toml:"metrics"`
-	// ReplacementTimeout, ScrubPause and Placement are copied to the cluster file.
+	// ReplacementTimeout, ScrubPause, TrashRetention and Placement are copied to the cluster file.
 	ReplacementTimeout tomlfile.Duration `toml:"replacement_timeout"`
 	ScrubPause         tomlfile.Duration `toml:"scrub_pause"`
+	TrashRetention     tomlfile.Duration `toml:"trash_retention,omitempty"`
 	Placement          string            `toml:"placement,omitempty"`
 	// Sites are numbered from 1 in this order.
 	Sites []SiteTopology `toml:"sites"`
@@ -191,6 +192,7 @@ func (t *Topology) Validate() error {
 		cluster.CheckRange("shards", t.ShardCount, fragment.MaxShardCount),
 		cluster.CheckDuration("replacement_timeout", t.ReplacementTimeout),
 		cluster.CheckDuration("scrub_pause", t.ScrubPause),
+		cluster.CheckTrashRetention("trash_retention", t.TrashRetention),
 		cluster.CheckPlacement(t.Placement),
 	)
 	for index := range t.Sites {

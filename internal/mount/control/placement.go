@@ -98,6 +98,8 @@ func RegisterPlacement(ctx context.Context, server *Server, mounted *volume.Volu
 	Register(server, Prefetch, methods.prefetchTree)
 	Register(server, Seal, methods.sealTree)
 	Register(server, Unseal, methods.unsealTree)
+	Register(server, ListTrash, methods.listTrash)
+	Register(server, restoreTrash, methods.restoreTrash)
 	Register(server, ListSources, methods.listSources)
 	Register(server, canonicalize, methods.canonicalizePath)
 	Register(server, checkPaths, methods.checkPaths)

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -71,7 +72,7 @@ func (call *Call) resolveSteps(ctx context.Context) ([]step, error) {
 	if err != nil {
 		return nil, err
 	}
-	if id := call.mount.rootID; id != 0 && id != steps[len(steps)-1].inode.ID {
+	if id := call.mount.rootID; len(call.missingNames) > 0 || id != 0 && id != steps[len(steps)-1].inode.ID {
 		return nil, fmt.Errorf("the source of bind mount %q has been renamed or replaced: %w", call.mount.mountPoint, syscall.ESTALE)
 	}
 	return call.walkPath(ctx, steps, call.path)
@@ -107,6 +108,10 @@ func (call *Call) walkPath(ctx context.Context, ancestors []step, path string) (
 			continue
 		}
 		child, target, err := call.lookUpChild(ctx, directory.ID, name)
+		if errors.Is(err, syscall.ENOENT) && call.acceptsMissingNames {
+			call.missingNames = names
+			return ancestors, nil
+		}
 		if err != nil {
 			directoryPath := formatSteps(ancestors)
 			return nil, volume.NameFragments(err, map[uint64]string{directory.ID: directoryPath}, filepath.Join(directoryPath, name))

@@ -64,7 +64,10 @@ type Call struct {
 	// resolvedID and resolvedPath are set by ResolvePath. The path starts at the root of the file system.
 	resolvedID   uint64
 	resolvedPath string
-	progress     atomic.Pointer[volume.Progress]
+	// With acceptsMissingNames, a path resolves to its last existing directory, and missingNames gets the rest of it.
+	acceptsMissingNames bool
+	missingNames        []string
+	progress            atomic.Pointer[volume.Progress]
 }
 
 // ReportProgress does not block. The command receives the latest value a few times a second.

@@ -71,6 +71,9 @@ func (buffer *Buffer) ApplyTruncation(base *pb.Inode, inlineContent []byte) (*pb
 	return base, nil
 }
 
+// IsTruncated reports whether the buffer replaces all committed bytes.
+func (buffer *Buffer) IsTruncated() bool { return buffer.isTruncated }
+
 // IsDirty reports whether the buffer changes the file.
 func (buffer *Buffer) IsDirty() bool { return buffer.mtimeNs != 0 }
 
@@ -174,7 +177,7 @@ func (buffer *Buffer) MarkStored(extent *pb.Extent) {
 func (buffer *Buffer) BuildChange(base *pb.Inode) *pb.ContentChange {
 	change := &pb.ContentChange{Slices: slices.Clone(buffer.slices), Size: buffer.GetSize(base), MtimeNs: buffer.mtimeNs}
 	if buffer.isTruncated {
-		change.TruncateSize = new(uint64)
+		change.TruncateSize, change.IsReplacement = new(uint64), true
 	}
 	return change
 }

@@ -153,7 +153,8 @@ func (fs *fileSystem) removeName(request request) error {
 	}
 	fs.beginUnlink(request, child)
 	ctx := fs.requireDatabaseLocks(uninterruptible, []kernelcache.Name{kernelName}, request.holdsLock)
-	err := remove(volume.WithRemovedChild(fs.applyRequiredChild(ctx, request), child), request.getCaller(), name.Directory, name.Name)
+	process, _ := GetProcess(request.Pid)
+	err := remove(volume.WithRemovedChild(fs.applyRequiredChild(ctx, request), child), volume.WithProcess(request.getCaller(), uint64(process)), name.Directory, name.Name)
 	if err == nil {
 		fs.cache.RecordDentry(kernelName, 0)
 		fs.cache.RecordUnlink(child)

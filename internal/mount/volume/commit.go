@@ -213,7 +213,7 @@ func (writer *fileWriter) buildChange() (change *pb.ContentChange, base *pb.Inod
 	if size <= fragment.MaxInlineLength {
 		content, err := writer.readRange(filebuffer.Range{End: size})
 		return &pb.ContentChange{
-			TruncateSize: new(uint64), InlineContent: content, Size: size, MtimeNs: writer.buffer.GetModificationTime(),
+			TruncateSize: new(uint64), InlineContent: content, Size: size, MtimeNs: writer.buffer.GetModificationTime(), IsReplacement: writer.buffer.IsTruncated(),
 		}, base, err
 	}
 	for _, region := range fragmented {

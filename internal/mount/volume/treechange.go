@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"sync"
@@ -88,6 +89,11 @@ type treeChanger struct {
 	result   TreeChangeResult
 }
 
+// newCommandVolume returns a small Volume with another mount ID, for the changes of one command.
+func (volume *Volume) newCommandVolume() *Volume {
+	return New(Config{Connection: volume.config.Connection, MountPoint: volume.config.MountPoint, MetadataCacheBytes: treeMetadataCacheBytes, BlockCacheBytes: treeBlockCacheBytes})
+}
+
 // ChangeTree applies change to the fragment top and everything below it, as the coreutils command would with system calls: each
 // entry by itself, with the caller's rights, without following symbolic links, and going on after a failure. A removal needs
 // name, which is that of top. Nothing moves because of it. The error is that of an interruption, or of the inspection of top.
@@ -101,14 +107,14 @@ func (volume *Volume) ChangeTree(ctx context.Context, top uint64, name Name, cha
 	if err := volume.commitCreates(top); err != nil {
 		return TreeChangeResult{}, err
 	}
-	change.Caller = volume.getEffectiveCaller(change.Caller)
+	change.Caller = WithProcess(volume.getEffectiveCaller(change.Caller), rand.Uint64())
 	sendCtx, abandonChanges := context.WithCancel(context.WithoutCancel(ctx))
 	defer abandonChanges()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(TreeDrainTimeout, abandonChanges) })()
 	changer := &treeChanger{
 		TreeChange: change, ctx: ctx, sendCtx: sendCtx,
 		tasks: semaphore.NewWeighted(maxTreeTaskCount), inspectSlots: semaphore.NewWeighted(maxInspectedCount), changeSlots: semaphore.NewWeighted(maxSentChangeCount),
-		volume: New(Config{Connection: volume.config.Connection, MountPoint: volume.config.MountPoint, MetadataCacheBytes: treeMetadataCacheBytes, BlockCacheBytes: treeBlockCacheBytes}),
+		volume: volume.newCommandVolume(),
 	}
 	defer changer.volume.Close(volume.background) //nolint:errcheck // It has buffered nothing.
 	grants, err := changer.inspectFragments([]uint64{top})

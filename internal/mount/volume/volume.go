@@ -195,7 +195,8 @@ func (volume *Volume) GetStatistics(ctx context.Context) (Statistics, error) {
 	}
 	// Inodes and small files have already lowered the free space of the disks, and with it the space for extents.
 	return Statistics{
-		CapacityBytes: capacity.GetTotalBytes() + capacity.GetFragmentBytes(), AvailableBytes: capacity.GetAvailableBytes(), FragmentCount: capacity.GetFragmentCount(),
+		CapacityBytes: capacity.GetTotalBytes() + capacity.GetFragmentBytes(), FragmentCount: capacity.GetFragmentCount(),
+		AvailableBytes: min(capacity.GetAvailableBytes()+capacity.GetTrashBytes(), capacity.GetTotalBytes()), // The site discards trash to make space.
 	}, nil
 }
 

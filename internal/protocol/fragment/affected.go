@@ -47,7 +47,9 @@ func ListChangedNames(mutation *pb.Mutation, directory uint64) []string {
 	}
 	switch kind := mutation.Kind.(type) {
 	case *pb.Mutation_Create:
-		add(kind.Create.GetDirectory(), kind.Create.GetName())
+		if !kind.Create.GetIsUnnamed() {
+			add(kind.Create.GetDirectory(), kind.Create.GetName())
+		}
 	case *pb.Mutation_Link:
 		add(kind.Link.GetDirectory(), kind.Link.GetEntry().GetName())
 	case *pb.Mutation_Remove:

@@ -9,7 +9,7 @@ import (
 
 func TestSlicePatchAppliesOnlyToItsBase(t *testing.T) {
 	const file = 1 << 40
-	stored, written := &pb.Slice{FileOffset: 0, Length: 10}, &pb.Slice{FileOffset: 20, Length: 10}
+	stored, written := &pb.Slice{FileOffset: 0, Length: 10, Extent: new(pb.Extent)}, &pb.Slice{FileOffset: 20, Length: 10, Extent: new(pb.Extent)}
 	for name, test := range map[string]struct {
 		baseVersion, epoch uint64
 		// expected is nil if the lease must end.

@@ -19,15 +19,16 @@ type extentAuditor struct {
 	stager        *extentStager
 	compactor     *compactor
 	scanner       *sliceScanner
+	trash         *trashManager
 }
 
 func newExtentAuditor(
 	term *termContext, moves moveSet, stagingCounts extentCounts, peers *peerSet, rpc *rpcClient, locator *locator,
-	stager *extentStager, compactor *compactor,
+	stager *extentStager, compactor *compactor, trash *trashManager,
 ) *extentAuditor {
 	return &extentAuditor{
 		termContext: term, moves: moves, stagingCounts: stagingCounts, peers: peers, rpc: rpc, locator: locator,
-		stager: stager, compactor: compactor, scanner: newSliceScanner(term),
+		stager: stager, compactor: compactor, scanner: newSliceScanner(term), trash: trash,
 	}
 }
 
@@ -43,6 +44,7 @@ func (auditor *extentAuditor) serveAudit(request *pb.Message) *pb.Reply {
 		}
 		reply.Verdicts[index] = auditor.decideVerdict(inodes[claim.File], claim, audit.Site, scans[claim.File])
 	}
+	auditor.trash.keepForeignExtents(audit, inodes, reply.Verdicts)
 	return reply
 }
 
@@ -103,15 +105,18 @@ func listVerdicts(reply *pb.Reply, routingFile uint64, claims []*pb.ExtentClaim)
 }
 
 // serveAuditRequest gives a node of this site the verdicts of the files' owners, except that an extent
-// is kept unless the holders of its references release it too.
+// is kept while this shard's trash has it, and unless the holders of its references release it too.
 func (auditor *extentAuditor) serveAuditRequest(request *pb.Message) *pb.Reply {
 	reply := auditor.locator.serveRouted(request, auditor.serveAudit, auditor.locator.relayToOwner)
-	if request.From.Node == 0 || reply == nil {
+	if request.From.Site != auditor.config.Site || reply == nil {
 		return reply
 	}
 	auditor.waitForLeaderLease()
 	claims := request.GetAuditExtents().GetClaims()
 	verdicts := listVerdicts(reply, request.Fragment, claims)
+	if auditor.trash.keepLocalExtents(claims, verdicts); request.From.Node == 0 { // Another shard asks about its references.
+		return &pb.Reply{Verdicts: verdicts}
+	}
 	var references []*pb.Reference
 	var claimIndices []int
 	for index, claim := range claims {
@@ -143,7 +148,7 @@ func (auditor *extentAuditor) auditReferences(references []*pb.Reference) []pb.E
 		holder := holders[holderIndex]
 		indices, audit := indicesByHolder[holder], &pb.AuditExtents{Site: auditor.config.Site}
 		for _, index := range indices {
-			audit.Claims = append(audit.Claims, &pb.ExtentClaim{Extent: references[index].Extent, File: holder})
+			audit.Claims = append(audit.Claims, &pb.ExtentClaim{Extent: references[index].Extent, File: holder, Fence: references[index].Fence})
 		}
 		reply := auditor.rpc.callShard(auditor.getLocalAddress(holder), &pb.Message{
 			Class: pb.Class_CLASS_MIGRATION, Fragment: holder, Body: &pb.Message_AuditExtents{AuditExtents: audit},

@@ -17,7 +17,7 @@ func (executor *executor) serveChangeBatch(request *pb.Message) *pb.Reply {
 	if caller == nil || len(changes) > fragment.MaxBatchedChangeCount || slices.ContainsFunc(changes, isInvalidChange) {
 		return makeErrno(syscall.EINVAL)
 	}
-	command := &pb.ApplyChanges{Credentials: caller}
+	command := &pb.ApplyChanges{Credentials: caller, TrashRetentionNs: executor.getTrashRetentionNs()}
 	var operations []*pb.Operation
 	var indices []uint32
 	for index, change := range changes {

@@ -44,6 +44,7 @@ type Leader struct {
 	sealer        *sealer
 	capturer      *capturer
 	collector     *orphanCollector
+	trash         *trashManager
 	copier        *entryCopier
 	handoffs      *handoffManager
 	placer        *placer
@@ -96,13 +97,14 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 	reads := newReadServer(term, lister, peers, locator, resolver, registry, writers, grantor, fencer, orphans, prefetch, siteCache)
 	stager := newExtentStager(term, peers, rpc)
 	compactor := newCompactor(term, moves, stagingCounts, rpc, executor)
-	auditor := newExtentAuditor(term, moves, stagingCounts, peers, rpc, locator, stager, compactor)
+	trash := &trashManager{termContext: term, peers: peers, rpc: rpc, resolver: resolver}
+	auditor := newExtentAuditor(term, moves, stagingCounts, peers, rpc, locator, stager, compactor, trash)
 	backoff := newMoveBackoff(term)
 	gatherer := newExtentGatherer(term, stagingCounts, peers, executor, stager, backoff)
 	copies := newCopyManager(term, peers, rpc, resolver, pins, executor, stager, auditor)
 	sealer := newSealer(term, lister, peers, rpc, locator, resolver, registry, fencer, drafts, writers)
 	capturer := &capturer{term, lister, peers, rpc, locator, resolver, drafts}
-	collector := newOrphanCollector(term, moves, peers, rpc, resolver, registry, executor, orphans, copies)
+	collector := newOrphanCollector(term, moves, peers, rpc, resolver, registry, executor, orphans, copies, trash)
 	copier := newEntryCopier(term, peers, rpc)
 	handoffs := newHandoffManager(term, copier, resolver, table, cache, moves, peers, rpc, locator, grantor, fencer, pins, orphans, compactor, backoff)
 	placer := newPlacer(term, demand, writes, moves, peers, resolver, children, pins, backoff, gatherer, handoffs)
@@ -116,7 +118,7 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 		pointerRepair: pointerRepair, resolver: resolver, coordinator: coordinator, registry: registry, grantor: grantor,
 		children: children, pins: pins, pinGrantor: pinGrantor, drafts: drafts, executor: executor, prefetch: prefetch,
 		siteCache: siteCache, reads: reads, stager: stager, compactor: compactor, auditor: auditor, copies: copies, sealer: sealer,
-		collector: collector, handoffs: handoffs, placer: placer, mutations: mutations, inspector: inspector, recovery: recovery,
+		collector: collector, trash: trash, handoffs: handoffs, placer: placer, mutations: mutations, inspector: inspector, recovery: recovery,
 		heartbeats: heartbeats, loans: &loanAuditor{term, peers, rpc}, lister: lister, copier: copier, capturer: capturer,
 	}
 }

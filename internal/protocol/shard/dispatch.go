@@ -119,6 +119,8 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 		return leader.locator.serveRouted(request, leader.placer.serveMove, leader.locator.relayToOwner)
 	case *pb.Message_AuditExtents:
 		return leader.auditor.serveAuditRequest(request)
+	case *pb.Message_Trash:
+		return leader.trash.serveTrashRequest(request, body.Trash)
 	case *pb.Message_TreeRequest:
 		return leader.serveTreeRequest(request, body.TreeRequest)
 	case *pb.Message_SetPin:

@@ -85,6 +85,10 @@ type Config struct {
 	GetStarvationAllowance func() time.Duration
 	// GetSendRate returns the estimated bytes per second of the link to a site.
 	GetSendRate func(site uint32) int64
+	// GetTrashRetention, if not nil, returns for how long a new trash entry lasts. With 0, none is added.
+	GetTrashRetention func() time.Duration
+	// ReportTrashBytes, if not nil, periodically gets the file data that the shard's trash keeps at this site.
+	ReportTrashBytes func(byteCount uint64)
 	// CacheBudget bounds the metadata and inline content that is cached from other sites.
 	CacheBudget *CacheBudget
 	// Paging is the zero value for the default limits. A simulation uses small ones.
@@ -211,6 +215,7 @@ func (leader *Leader) runMaintenance() {
 		leader.pins.startRequestedPins()
 		pinLock.TryGo(leader.scheduler, leader.pins.collectPins)
 		orphanLock.TryGo(leader.scheduler, leader.collector.collectOrphans)
+		leader.trash.startExpiry()
 		gatherLock.TryGo(leader.scheduler, leader.placer.gatherExtents)
 		loanLock.TryGo(leader.scheduler, leader.loans.auditLoans)
 		returnLock.TryGo(leader.scheduler, leader.placer.returnLoans)

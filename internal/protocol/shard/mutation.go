@@ -76,7 +76,7 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 	run := &execution{
 		origin: &pb.Origin{
 			Mount: mutation.Mount, Site: mutation.Site, Sequence: mutation.Sequence, Floor: mutation.Floor,
-			Abandoned: mutation.Abandoned, Credentials: mutation.Credentials,
+			Abandoned: mutation.Abandoned, Credentials: mutation.Credentials, TrashRetentionNs: server.getTrashRetentionNs(),
 		},
 		operations: operations, timeNs: server.env.GetWallTime(), keptElsewhere: mutation.KeptElsewhere, receivedAt: receivedAt,
 		getExempt: func(id uint64) *lease.Session { return server.grantor.getKeptSession(request, id) },
@@ -259,7 +259,9 @@ func (server *mutationServer) attachExtents(run *execution) (unmark func(), fail
 	if len(staged) == 0 {
 		return unmark, nil
 	}
-	if len(detached) > 0 && server.placer.moveToWriter(file, run.origin.Site) {
+	// Shared extents that are here already need no transfer, wherever their writer is.
+	needsTransfer := len(state.ListForeignExtents(commit.Change.Slices, server.config.Site)) > 0
+	if needsTransfer && server.placer.moveToWriter(file, run.origin.Site) {
 		return unmark, makeCode(pb.Code_CODE_NOT_OWNER)
 	}
 	if failure := server.stager.stageExtents(makeClaims(file, commit.Fence, staged), pb.Class_CLASS_DEMAND); failure != nil {

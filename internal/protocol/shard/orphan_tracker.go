@@ -72,9 +72,9 @@ func (tracker *orphanTracker) markIdle(id uint64) {
 	tracker.lastUse[id] = tracker.env.Now().Add(-fragment.OrphanTimeout)
 }
 
-// retainDirectories stops tracking the directories that isOrphan lacks.
-func (tracker *orphanTracker) retainDirectories(isOrphan map[uint64]bool) {
-	maps.DeleteFunc(tracker.lastUse, func(id uint64, _ clock.Instant) bool { return fragment.IsDirectory(id) && !isOrphan[id] })
+// retainOrphans stops tracking the fragments that isOrphan lacks.
+func (tracker *orphanTracker) retainOrphans(isOrphan map[uint64]bool) {
+	maps.DeleteFunc(tracker.lastUse, func(id uint64, _ clock.Instant) bool { return !isOrphan[id] })
 }
 
 func (tracker *orphanTracker) markPurging(id uint64) (unmark func()) {

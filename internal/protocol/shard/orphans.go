@@ -31,6 +31,7 @@ type orphanCollector struct {
 	executor *executor
 	orphans  *orphanTracker
 	copies   *copyManager
+	trash    *trashManager
 
 	// purgeLocks is indexed by the creator of private orphans, or 0.
 	purgeLocks task.MutexMap[uint64]
@@ -38,11 +39,11 @@ type orphanCollector struct {
 
 func newOrphanCollector(
 	term *termContext, moves moveSet, peers *peerSet, rpc *rpcClient, resolver *intentResolver, registry *holderRegistry,
-	executor *executor, orphans *orphanTracker, copies *copyManager,
+	executor *executor, orphans *orphanTracker, copies *copyManager, trash *trashManager,
 ) *orphanCollector {
 	return &orphanCollector{
 		termContext: term, moves: moves, peers: peers, rpc: rpc, resolver: resolver, registry: registry, executor: executor,
-		orphans: orphans, copies: copies,
+		orphans: orphans, copies: copies, trash: trash,
 	}
 }
 
@@ -57,10 +58,8 @@ func (collector *orphanCollector) collectOrphans() {
 	byCreator, isListed := map[uint64][]uint64{}, map[uint64]bool{}
 	scanBatches(collector.view.ListOrphans, func(ids []uint64) {
 		for _, id := range ids {
-			if fragment.IsDirectory(id) {
-				isListed[id] = true
-			}
-			if collector.orphans.startTracking(id) {
+			isNew := collector.orphans.startTracking(id)
+			if isListed[id] = true; isNew {
 				continue
 			}
 			if creator, isIdle := collector.orphans.findIdleOrphan(id); isIdle {
@@ -69,7 +68,7 @@ func (collector *orphanCollector) collectOrphans() {
 		}
 		collector.scheduler.Yield()
 	})
-	collector.orphans.retainDirectories(isListed) // A draft that was published is no orphan any more.
+	collector.orphans.retainOrphans(isListed) // A published draft and a linked file are no orphans any more.
 	for _, creator := range slices.Sorted(maps.Keys(byCreator)) {
 		collector.purgeLocks.TryGo(collector.scheduler, creator, func() { collector.purgeUnreferenced(byCreator[creator], creator) })
 	}
@@ -80,6 +79,9 @@ func (collector *orphanCollector) collectOrphans() {
 func (collector *orphanCollector) purgeUnreferenced(orphans []uint64, creator uint64) {
 	for queried := range slices.Chunk(orphans, maxReferenceQueryLength) {
 		var unreferenced []uint64
+		if queried = collector.trash.removeNeededFiles(queried); len(queried) == 0 {
+			continue
+		}
 		if creator != 0 {
 			unreferenced = subtractReferences(queried, collector.registry.askMounts([]uint64{creator}, queried))
 		} else if collector.canReachAllSites() {

@@ -24,6 +24,9 @@ func planOperations(mutation *pb.Mutation, parent *pb.Inode) ([]*pb.Operation, s
 	case *pb.Mutation_Publish:
 		return planPublish(kind.Publish)
 	case *pb.Mutation_Create:
+		if kind.Create.GetIsUnnamed() {
+			return planUnnamedCreate(mutation, parent)
+		}
 		if kind.Create.GetTemplate() != nil {
 			return planRestore(kind.Create, mutation.Credentials, parent)
 		}
@@ -156,6 +159,7 @@ func planRename(rename *pb.Rename) ([]*pb.Operation, syscall.Errno) {
 	}
 	if target.Child != 0 {
 		operations = append(operations, makeChangeLink(target.Child, targetLink, targetDestination))
+		operations[len(operations)-1].GetChangeLink().IsReplaced = !rename.Exchange
 	}
 	if !fragment.ReparentsDirectory(rename) {
 		return operations, 0
@@ -256,6 +260,17 @@ func checkContent(change *pb.ContentChange) syscall.Errno {
 			return syscall.EINVAL
 		}
 		offset = fragment.GetSliceEnd(slice)
+	}
+	return checkHoles(change)
+}
+
+func checkHoles(change *pb.ContentChange) syscall.Errno {
+	var offset uint64
+	for _, hole := range change.GetHoles() {
+		if hole.GetLength() == 0 || !fragment.IsHole(hole) || hole.FileOffset < offset || hole.FileOffset > change.Size {
+			return syscall.EINVAL
+		}
+		offset = fragment.GetSliceEnd(hole)
 	}
 	return 0
 }

@@ -63,6 +63,23 @@ func planRestore(create *pb.Create, caller *pb.Credentials, parent *pb.Inode) ([
 	return operations, checkContent(&pb.ContentChange{Size: inode.Size, InlineContent: create.InlineContent})
 }
 
+// planUnnamedCreate plans mutation like the creation of a named file, and leaves the name out.
+func planUnnamedCreate(mutation *pb.Mutation, parent *pb.Inode) ([]*pb.Operation, syscall.Errno) {
+	named := mutation.GetCreate().CloneVT()
+	if len(named.Name) > 0 || named.File != 0 || named.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return nil, syscall.EINVAL
+	}
+	named.IsUnnamed, named.Name = false, []byte("unnamed")
+	operations, errno := planOperations(&pb.Mutation{Credentials: mutation.Credentials, Kind: &pb.Mutation_Create{Create: named}}, parent)
+	if errno != 0 {
+		return nil, errno
+	}
+	operations[0].Kind = &pb.Operation_CheckCreation{CheckCreation: new(pb.CheckCreation)}
+	inode := operations[1].GetCreateInode().Inode
+	inode.Links, inode.IsLinkable = nil, true
+	return operations, 0
+}
+
 func areValidXattrs(xattrs []*pb.Xattr) bool {
 	byteCount := 0
 	for _, xattr := range xattrs {

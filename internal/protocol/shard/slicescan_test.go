@@ -73,7 +73,7 @@ func newPagedFile(t *testing.T) *pagedFile {
 		env: &clockEnvironment{}, config: Config{Site: 1}, view: state.NewView(file.reader), scheduler: task.NewScheduler(func() clock.Instant { return 0 }),
 	}
 	t.Cleanup(term.scheduler.Stop)
-	file.auditor = newExtentAuditor(term, nil, nil, newPeerSet(term), nil, nil, nil, newCompactor(term, nil, nil, nil, nil))
+	file.auditor = newExtentAuditor(term, nil, nil, newPeerSet(term), nil, nil, nil, newCompactor(term, nil, nil, nil, nil), nil)
 	return file
 }
 

@@ -84,6 +84,8 @@ func ApplyInProgram(latest format.Version, site, shard uint32, store kv.Store, i
 		result = state.applyInstall(kind.Install)
 	case *pb.Command_ApplyChanges:
 		result = state.applyChanges(kind.ApplyChanges)
+	case *pb.Command_DiscardTrash:
+		result = state.discardTrash(kind.DiscardTrash)
 	case *pb.Command_SetMoveOrders:
 		result = state.setMoveOrders(kind.SetMoveOrders)
 	case *pb.Command_StoreEntries:

@@ -29,6 +29,8 @@ type change struct {
 	sliceEdits map[uint64]*sliceEdit
 	// unreferenced becomes Result.Unreferenced.
 	unreferenced []*pb.ExtentClaim
+	// trashEntryCount counts the entries that writes will add.
+	trashEntryCount uint64
 	// changedEntries becomes Result.ChangedEntries.
 	changedEntries []*pb.ChildLink
 }
@@ -108,6 +110,7 @@ func (edit *change) applyOperations(operations []*pb.Operation) error {
 			return errConflict
 		}
 		dataVersion := inode.DataVersion
+		edit.copyToTrash(inode.Inode, operation)
 		if err := edit.applyOperation(inode, operation); err != nil {
 			return err
 		}
@@ -155,6 +158,8 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 	case *pb.Operation_RestoreLockDelegation:
 		return restoreLockDelegation(inode.Inode)
 	case *pb.Operation_Settle:
+	case *pb.Operation_CheckCreation:
+		return checkCreation(inode.Inode)
 	case *pb.Operation_SetHold:
 		inode.HoldSite = kind.SetHold.Site
 	case *pb.Operation_FenceMount:

@@ -41,7 +41,8 @@ func (state *machine) applyChanges(command *pb.ApplyChanges) *Result {
 		if inode == nil || inode.Version != batched.Version {
 			continue
 		}
-		edit := &change{state: state, origin: &pb.Origin{Credentials: ClaimOwnership(command.Credentials, inode)}, timeNs: command.TimeNs, allowsPaging: true}
+		origin := &pb.Origin{Credentials: ClaimOwnership(command.Credentials, inode), TrashRetentionNs: command.TrashRetentionNs}
+		edit := &change{state: state, origin: origin, timeNs: command.TimeNs, allowsPaging: true}
 		if edit.applyOperations(PlanBatchedChange(batched)) != nil {
 			continue
 		}

@@ -56,7 +56,8 @@ func isDirectoryRemoval(operation *pb.Operation) bool {
 // IsLeased reports whether operation changes state that read leases cover.
 func IsLeased(operation *pb.Operation) bool {
 	switch kind := operation.Kind.(type) {
-	case *pb.Operation_SetLock, *pb.Operation_CommitLocks, *pb.Operation_SetPin, *pb.Operation_CheckParent, *pb.Operation_SetCopies, *pb.Operation_Settle:
+	case *pb.Operation_SetLock, *pb.Operation_CommitLocks, *pb.Operation_SetPin, *pb.Operation_CheckParent, *pb.Operation_SetCopies, *pb.Operation_Settle,
+		*pb.Operation_CheckCreation:
 		return false
 	case *pb.Operation_RevokeLockDelegation:
 		return !kind.RevokeLockDelegation.IsUnderWriteLease
@@ -116,7 +117,7 @@ func findIntent(intents []*pb.Intent, matches func(*pb.Operation) bool) *pb.Inte
 // stays until the link heals.
 func areConflicting(prepared, operation *pb.Operation) bool {
 	switch {
-	case IsLockOperation(operation) || operation.GetFenceMount() != nil || operation.GetSettle() != nil:
+	case IsLockOperation(operation) || operation.GetFenceMount() != nil || operation.GetSettle() != nil || operation.GetCheckCreation() != nil:
 		return false
 	case !fragment.IsDirectory(operation.Fragment) || isDirectoryRemoval(prepared) || isDirectoryRemoval(operation) || prepared.GetPublishDraft() != nil:
 		return true

@@ -44,6 +44,15 @@ const (
 	tableLoan       = 'L' // fragment -> Pointer to the borrower
 )
 
+// The tables of the trash. An entry is the number of its pb.TrashKey.
+const (
+	tableTrashName    = 'D' // directory, name, 0, entry
+	tableTrashContent = 'K' // entry -> TrashContent, unless that is empty
+	tableTrash        = 'T' // entry -> TrashEntry
+	tableTrashExtent  = 'X' // extent at this site, entry
+	tableForeignTrash = 'Y' // entry: it has an extent at another site
+)
+
 // Kinds of rows in tableFragment. rowInode sorts last, so a transfer installs a complete fragment.
 const (
 	rowEntryChange = 'b' // suffix: name. Only transfers have it, and it sets or deletes a row of rowEntry.
@@ -72,6 +81,14 @@ const (
 	counterRemovedSites = iota + 64
 	counterRepairedSites
 	counterPartialFragment
+)
+
+// Counters of the trash.
+const (
+	counterLastTrashEntry = iota + 250
+	// No entry up to counterTrashStart exists, so no scan passes their tombstones.
+	counterTrashStart
+	counterTrashBytes
 )
 
 // counterFormat holds the result of View.GetFormat, unless that is format.Baseline.

@@ -40,7 +40,9 @@ func (edit *change) createInode(id uint64, create *pb.CreateInode) error {
 	if create.AcquireWrite {
 		edit.grantWriteLease(inode)
 	}
-	edit.addLinks(inode, inode.Links...)
+	if edit.addLinks(inode, inode.Links...); inode.IsLinkable {
+		edit.addWrite(func() { edit.state.setFlag(makeKey(tableOrphan, id), true) })
+	}
 	edit.inodes = append(edit.inodes, &changedInode{Inode: inode})
 	edit.created = id
 	return nil
@@ -134,6 +136,10 @@ func (edit *change) changeLink(inode *pb.Inode, operation *pb.ChangeLink) error 
 		inode.Links = append(inode.Links, added)
 		edit.addLinks(inode, added)
 	}
+	if inode.IsLinkable {
+		inode.IsLinkable = false
+		edit.addWrite(func() { edit.state.setFlag(makeKey(tableOrphan, inode.Id), false) })
+	}
 	updateRetirement(inode)
 	if IsOrphan(inode) {
 		if inode.IsDetached = inode.EntryCount > 0; inode.IsDetached && !operation.DetachesTree {
@@ -149,10 +155,20 @@ func checkHardLink(inode *pb.Inode) error {
 	switch {
 	case fragment.IsDirectory(inode.Id):
 		return syscall.EPERM
-	case IsOrphan(inode):
+	case IsOrphan(inode) && !inode.IsLinkable:
 		return syscall.ENOENT
 	case len(inode.Links) >= fragment.MaxLinkCount:
 		return syscall.EMLINK
+	}
+	return nil
+}
+
+func checkCreation(directory *pb.Inode) error {
+	switch {
+	case !fragment.IsDirectory(directory.Id):
+		return syscall.ENOTDIR
+	case IsOrphan(directory):
+		return syscall.ENOENT
 	}
 	return nil
 }

@@ -35,6 +35,8 @@ func CheckPermission(caller *pb.Credentials, inode *pb.Inode, operation *pb.Oper
 	switch kind := operation.Kind.(type) {
 	case *pb.Operation_SetEntry:
 		return checkEntryChange(caller, inode, kind.SetEntry)
+	case *pb.Operation_CheckCreation:
+		return checkAccess(caller, inode, permission.Write|permission.Search)
 	case *pb.Operation_ChangeLink:
 		return checkLinkChange(caller, inode, kind.ChangeLink)
 	case *pb.Operation_SetHold:

@@ -19,9 +19,10 @@ func (view View) getReference(key *pb.Reference) *pb.Reference {
 func (state *machine) changeReferences(command *pb.ChangeReferences) *Result {
 	result := new(Result)
 	for _, added := range command.Added {
-		added.Serial = state.index
+		stored := state.getReference(added)
+		added.Serial, added.Fence = state.index, max(added.Fence, stored.GetFence())
 		encoded := Encode(added)
-		if command.IsPending && state.getReference(added) == nil {
+		if command.IsPending && stored == nil {
 			state.store.Set(makeReferenceKey(tablePendingReference, added), encoded)
 		}
 		state.store.Set(makeReferenceKey(tableReference, added), encoded)

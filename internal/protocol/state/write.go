@@ -150,7 +150,7 @@ func (edit *change) changeContent(inode *pb.Inode, content *pb.ContentChange) er
 	} else if retainedSize < uint64(inode.InlineLength) {
 		edit.setContent(inode, edit.state.GetContent(inode.Id)[:retainedSize])
 	}
-	if err := edit.patchSlices(inode, &pb.SlicePatch{RetainedSize: retainedSize, Slices: content.Slices}); err != nil {
+	if err := edit.patchSlices(inode, &pb.SlicePatch{RetainedSize: retainedSize, Slices: fragment.MergeHoles(content.Slices, content.Holes)}); err != nil {
 		return err
 	}
 	// The writer has already shown this ctime, and git, which records it before close(2), relies on it.

@@ -135,8 +135,13 @@ type Inode struct {
 	// lock_generation counts the revocations of the delegation of shared locks. See state.DelegatesLocks.
 	LockGeneration          uint64 `protobuf:"varint,110,opt,name=lock_generation,json=lockGeneration,proto3" json:"lock_generation,omitempty"`
 	IsLockDelegationRevoked bool   `protobuf:"varint,111,opt,name=is_lock_delegation_revoked,json=isLockDelegationRevoked,proto3" json:"is_lock_delegation_revoked,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// foreign_trash has the trash entries of this file with extents outside their own site. The file's owner keeps those
+	// extents for them, so the file outlasts them.
+	ForeignTrash []*TrashKey `protobuf:"bytes,250,rep,name=foreign_trash,json=foreignTrash,proto3" json:"foreign_trash,omitempty"`
+	// is_linkable marks a file that was created without a name, and may get its first.
+	IsLinkable    bool `protobuf:"varint,251,opt,name=is_linkable,json=isLinkable,proto3" json:"is_linkable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inode) Reset() {
@@ -414,6 +419,73 @@ func (x *Inode) GetIsLockDelegationRevoked() bool {
 	return false
 }
 
+func (x *Inode) GetForeignTrash() []*TrashKey {
+	if x != nil {
+		return x.ForeignTrash
+	}
+	return nil
+}
+
+func (x *Inode) GetIsLinkable() bool {
+	if x != nil {
+		return x.IsLinkable
+	}
+	return false
+}
+
+// TrashKey identifies a TrashEntry within a shard number. A site's numbers start at 1, and increase with each entry.
+type TrashKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashKey) Reset() {
+	*x = TrashKey{}
+	mi := &file_fragment_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashKey) ProtoMessage() {}
+
+func (x *TrashKey) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashKey.ProtoReflect.Descriptor instead.
+func (*TrashKey) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TrashKey) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *TrashKey) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Seal describes a sealed tree. A lease does not cover copy_sites, complete_sites and salvaged_sites.
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -442,7 +514,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_fragment_proto_msgTypes[1]
+	mi := &file_fragment_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +526,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[1]
+	mi := &file_fragment_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +539,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{1}
+	return file_fragment_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Seal) GetInlineManifest() []byte {
@@ -565,7 +637,7 @@ type SealShare struct {
 
 func (x *SealShare) Reset() {
 	*x = SealShare{}
-	mi := &file_fragment_proto_msgTypes[2]
+	mi := &file_fragment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +649,7 @@ func (x *SealShare) String() string {
 func (*SealShare) ProtoMessage() {}
 
 func (x *SealShare) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[2]
+	mi := &file_fragment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +662,7 @@ func (x *SealShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealShare.ProtoReflect.Descriptor instead.
 func (*SealShare) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{2}
+	return file_fragment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SealShare) GetSite() uint32 {
@@ -630,7 +702,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_fragment_proto_msgTypes[3]
+	mi := &file_fragment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +714,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[3]
+	mi := &file_fragment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +727,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{3}
+	return file_fragment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Freeze) GetDraft() uint64 {
@@ -696,7 +768,7 @@ type ParentLink struct {
 
 func (x *ParentLink) Reset() {
 	*x = ParentLink{}
-	mi := &file_fragment_proto_msgTypes[4]
+	mi := &file_fragment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +780,7 @@ func (x *ParentLink) String() string {
 func (*ParentLink) ProtoMessage() {}
 
 func (x *ParentLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[4]
+	mi := &file_fragment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +793,7 @@ func (x *ParentLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLink.ProtoReflect.Descriptor instead.
 func (*ParentLink) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{4}
+	return file_fragment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ParentLink) GetDirectory() uint64 {
@@ -751,7 +823,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_fragment_proto_msgTypes[5]
+	mi := &file_fragment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +835,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[5]
+	mi := &file_fragment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +848,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{5}
+	return file_fragment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entry) GetName() []byte {
@@ -810,7 +882,7 @@ type Xattr struct {
 
 func (x *Xattr) Reset() {
 	*x = Xattr{}
-	mi := &file_fragment_proto_msgTypes[6]
+	mi := &file_fragment_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +894,7 @@ func (x *Xattr) String() string {
 func (*Xattr) ProtoMessage() {}
 
 func (x *Xattr) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[6]
+	mi := &file_fragment_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +907,7 @@ func (x *Xattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Xattr.ProtoReflect.Descriptor instead.
 func (*Xattr) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{6}
+	return file_fragment_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Xattr) GetName() []byte {
@@ -875,7 +947,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_fragment_proto_msgTypes[7]
+	mi := &file_fragment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +959,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[7]
+	mi := &file_fragment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +972,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{7}
+	return file_fragment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Extent) GetMount() uint64 {
@@ -965,7 +1037,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fragment_proto_msgTypes[8]
+	mi := &file_fragment_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1049,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[8]
+	mi := &file_fragment_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1062,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{8}
+	return file_fragment_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Slice) GetFileOffset() uint64 {
@@ -1021,7 +1093,7 @@ func (x *Slice) GetExtent() *Extent {
 	return nil
 }
 
-// SlicePatch discards the slices of a file from retained_size on, and then overlays slices.
+// SlicePatch discards the slices of a file from retained_size on, and then overlays slices. One without an extent is a hole.
 type SlicePatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The patch turns the slices of the inode with base_version into those of version.
@@ -1035,7 +1107,7 @@ type SlicePatch struct {
 
 func (x *SlicePatch) Reset() {
 	*x = SlicePatch{}
-	mi := &file_fragment_proto_msgTypes[9]
+	mi := &file_fragment_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1119,7 @@ func (x *SlicePatch) String() string {
 func (*SlicePatch) ProtoMessage() {}
 
 func (x *SlicePatch) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[9]
+	mi := &file_fragment_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1132,7 @@ func (x *SlicePatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicePatch.ProtoReflect.Descriptor instead.
 func (*SlicePatch) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{9}
+	return file_fragment_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SlicePatch) GetBaseVersion() uint64 {
@@ -1112,7 +1184,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_fragment_proto_msgTypes[10]
+	mi := &file_fragment_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1196,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[10]
+	mi := &file_fragment_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1209,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{10}
+	return file_fragment_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Writer) GetMount() uint64 {
@@ -1207,7 +1279,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_fragment_proto_msgTypes[11]
+	mi := &file_fragment_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1291,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[11]
+	mi := &file_fragment_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1304,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{11}
+	return file_fragment_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lock) GetMount() uint64 {
@@ -1303,7 +1375,7 @@ type CommitLocks struct {
 
 func (x *CommitLocks) Reset() {
 	*x = CommitLocks{}
-	mi := &file_fragment_proto_msgTypes[12]
+	mi := &file_fragment_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1387,7 @@ func (x *CommitLocks) String() string {
 func (*CommitLocks) ProtoMessage() {}
 
 func (x *CommitLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[12]
+	mi := &file_fragment_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1400,7 @@ func (x *CommitLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLocks.ProtoReflect.Descriptor instead.
 func (*CommitLocks) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{12}
+	return file_fragment_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitLocks) GetGeneration() uint64 {
@@ -1355,7 +1427,7 @@ type RevokeLockDelegation struct {
 
 func (x *RevokeLockDelegation) Reset() {
 	*x = RevokeLockDelegation{}
-	mi := &file_fragment_proto_msgTypes[13]
+	mi := &file_fragment_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1439,7 @@ func (x *RevokeLockDelegation) String() string {
 func (*RevokeLockDelegation) ProtoMessage() {}
 
 func (x *RevokeLockDelegation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[13]
+	mi := &file_fragment_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1452,7 @@ func (x *RevokeLockDelegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeLockDelegation.ProtoReflect.Descriptor instead.
 func (*RevokeLockDelegation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{13}
+	return file_fragment_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevokeLockDelegation) GetIsUnderWriteLease() bool {
@@ -1399,7 +1471,7 @@ type RestoreLockDelegation struct {
 
 func (x *RestoreLockDelegation) Reset() {
 	*x = RestoreLockDelegation{}
-	mi := &file_fragment_proto_msgTypes[14]
+	mi := &file_fragment_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1483,7 @@ func (x *RestoreLockDelegation) String() string {
 func (*RestoreLockDelegation) ProtoMessage() {}
 
 func (x *RestoreLockDelegation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[14]
+	mi := &file_fragment_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1496,7 @@ func (x *RestoreLockDelegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreLockDelegation.ProtoReflect.Descriptor instead.
 func (*RestoreLockDelegation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{14}
+	return file_fragment_proto_rawDescGZIP(), []int{15}
 }
 
 type MoveRecord struct {
@@ -1448,7 +1520,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1532,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1545,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{15}
+	return file_fragment_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveRecord) GetSourceSite() uint32 {
@@ -1547,7 +1619,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1631,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1644,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{16}
+	return file_fragment_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Pointer) GetFragment() uint64 {
@@ -1632,6 +1704,7 @@ type Operation struct {
 	//	*Operation_RevokeLockDelegation
 	//	*Operation_RestoreLockDelegation
 	//	*Operation_DetachSites
+	//	*Operation_CheckCreation
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// revoked_pin_clock states that every path pin up to this pin_clock has been revoked.
 	RevokedPinClock uint64 `protobuf:"varint,32,opt,name=revoked_pin_clock,json=revokedPinClock,proto3" json:"revoked_pin_clock,omitempty"`
@@ -1651,7 +1724,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1736,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1749,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{17}
+	return file_fragment_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Operation) GetFragment() uint64 {
@@ -1900,6 +1973,15 @@ func (x *Operation) GetDetachSites() uint32 {
 	return 0
 }
 
+func (x *Operation) GetCheckCreation() *CheckCreation {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_CheckCreation); ok {
+			return x.CheckCreation
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetRevokedPinClock() uint64 {
 	if x != nil {
 		return x.RevokedPinClock
@@ -2042,6 +2124,10 @@ type Operation_DetachSites struct {
 	DetachSites uint32 `protobuf:"fixed32,70,opt,name=detach_sites,json=detachSites,proto3,oneof"`
 }
 
+type Operation_CheckCreation struct {
+	CheckCreation *CheckCreation `protobuf:"bytes,250,opt,name=check_creation,json=checkCreation,proto3,oneof"`
+}
+
 func (*Operation_SetAttributes) isOperation_Kind() {}
 
 func (*Operation_SetXattr) isOperation_Kind() {}
@@ -2088,6 +2174,8 @@ func (*Operation_RestoreLockDelegation) isOperation_Kind() {}
 
 func (*Operation_DetachSites) isOperation_Kind() {}
 
+func (*Operation_CheckCreation) isOperation_Kind() {}
+
 // Settle changes nothing and conflicts with nothing. Like any operation it raises its mount's floor on the
 // fragment, so the mutations that the mount has abandoned cannot be applied or prepared there afterwards.
 type Settle struct {
@@ -2098,7 +2186,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2198,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2211,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{18}
+	return file_fragment_proto_rawDescGZIP(), []int{19}
 }
 
 type SetAttributes struct {
@@ -2149,7 +2237,7 @@ type SetAttributes struct {
 
 func (x *SetAttributes) Reset() {
 	*x = SetAttributes{}
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2249,7 @@ func (x *SetAttributes) String() string {
 func (*SetAttributes) ProtoMessage() {}
 
 func (x *SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2262,7 @@ func (x *SetAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttributes.ProtoReflect.Descriptor instead.
 func (*SetAttributes) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{19}
+	return file_fragment_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetAttributes) GetMode() uint32 {
@@ -2261,7 +2349,7 @@ type Privileges struct {
 
 func (x *Privileges) Reset() {
 	*x = Privileges{}
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2361,7 @@ func (x *Privileges) String() string {
 func (*Privileges) ProtoMessage() {}
 
 func (x *Privileges) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2374,7 @@ func (x *Privileges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Privileges.ProtoReflect.Descriptor instead.
 func (*Privileges) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{20}
+	return file_fragment_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Privileges) GetSetId() bool {
@@ -2316,7 +2404,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2416,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2429,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{21}
+	return file_fragment_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetXattr) GetName() []byte {
@@ -2392,7 +2480,7 @@ type AcquireWrite struct {
 
 func (x *AcquireWrite) Reset() {
 	*x = AcquireWrite{}
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2492,7 @@ func (x *AcquireWrite) String() string {
 func (*AcquireWrite) ProtoMessage() {}
 
 func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2505,7 @@ func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireWrite.ProtoReflect.Descriptor instead.
 func (*AcquireWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{22}
+	return file_fragment_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AcquireWrite) GetTruncate() bool {
@@ -2481,7 +2569,7 @@ type WriteThrough struct {
 
 func (x *WriteThrough) Reset() {
 	*x = WriteThrough{}
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2581,7 @@ func (x *WriteThrough) String() string {
 func (*WriteThrough) ProtoMessage() {}
 
 func (x *WriteThrough) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2594,7 @@ func (x *WriteThrough) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteThrough.ProtoReflect.Descriptor instead.
 func (*WriteThrough) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{23}
+	return file_fragment_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriteThrough) GetData() []byte {
@@ -2570,7 +2658,7 @@ type CommitWrite struct {
 
 func (x *CommitWrite) Reset() {
 	*x = CommitWrite{}
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2670,7 @@ func (x *CommitWrite) String() string {
 func (*CommitWrite) ProtoMessage() {}
 
 func (x *CommitWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2683,7 @@ func (x *CommitWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitWrite.ProtoReflect.Descriptor instead.
 func (*CommitWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{24}
+	return file_fragment_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CommitWrite) GetFence() uint64 {
@@ -2642,16 +2730,20 @@ type ContentChange struct {
 	InlineContent []byte `protobuf:"bytes,2,opt,name=inline_content,json=inlineContent,proto3,oneof" json:"inline_content,omitempty"`
 	// slices overlay the stored slices. It is sorted, has no overlaps, and names only extents that
 	// were stored under this fence and are durable at their site, or that have a claim_file.
-	Slices        []*Slice `protobuf:"bytes,3,rep,name=slices,proto3" json:"slices,omitempty"`
-	Size          uint64   `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
-	MtimeNs       int64    `protobuf:"fixed64,5,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
+	Slices  []*Slice `protobuf:"bytes,3,rep,name=slices,proto3" json:"slices,omitempty"`
+	Size    uint64   `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	MtimeNs int64    `protobuf:"fixed64,5,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
+	// is_replacement states that the writer has truncated the file to 0 bytes. A change that only rewrites the inline content lacks it.
+	IsReplacement bool `protobuf:"varint,250,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
+	// holes are ranges without an extent, whose stored slices are discarded. It is sorted, and overlaps neither itself nor slices.
+	Holes         []*Slice `protobuf:"bytes,251,rep,name=holes,proto3" json:"holes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ContentChange) Reset() {
 	*x = ContentChange{}
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2755,7 @@ func (x *ContentChange) String() string {
 func (*ContentChange) ProtoMessage() {}
 
 func (x *ContentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2768,7 @@ func (x *ContentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChange.ProtoReflect.Descriptor instead.
 func (*ContentChange) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{25}
+	return file_fragment_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ContentChange) GetTruncateSize() uint64 {
@@ -2714,6 +2806,20 @@ func (x *ContentChange) GetMtimeNs() int64 {
 	return 0
 }
 
+func (x *ContentChange) GetIsReplacement() bool {
+	if x != nil {
+		return x.IsReplacement
+	}
+	return false
+}
+
+func (x *ContentChange) GetHoles() []*Slice {
+	if x != nil {
+		return x.Holes
+	}
+	return nil
+}
+
 type SetHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -2723,7 +2829,7 @@ type SetHold struct {
 
 func (x *SetHold) Reset() {
 	*x = SetHold{}
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2841,7 @@ func (x *SetHold) String() string {
 func (*SetHold) ProtoMessage() {}
 
 func (x *SetHold) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2854,7 @@ func (x *SetHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHold.ProtoReflect.Descriptor instead.
 func (*SetHold) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{26}
+	return file_fragment_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetHold) GetSite() uint32 {
@@ -2772,7 +2878,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2890,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +2903,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{27}
+	return file_fragment_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateInode) GetInode() *Inode {
@@ -2846,7 +2952,7 @@ type SetEntry struct {
 
 func (x *SetEntry) Reset() {
 	*x = SetEntry{}
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +2964,7 @@ func (x *SetEntry) String() string {
 func (*SetEntry) ProtoMessage() {}
 
 func (x *SetEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +2977,7 @@ func (x *SetEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEntry.ProtoReflect.Descriptor instead.
 func (*SetEntry) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{28}
+	return file_fragment_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetEntry) GetEntry() *Entry {
@@ -2915,14 +3021,16 @@ type ChangeLink struct {
 	Removed *ParentLink            `protobuf:"bytes,1,opt,name=removed,proto3" json:"removed,omitempty"`
 	Added   *ParentLink            `protobuf:"bytes,2,opt,name=added,proto3" json:"added,omitempty"`
 	// detaches_tree lets a directory that is sealed or not empty become an orphan.
-	DetachesTree  bool `protobuf:"varint,3,opt,name=detaches_tree,json=detachesTree,proto3" json:"detaches_tree,omitempty"`
+	DetachesTree bool `protobuf:"varint,3,opt,name=detaches_tree,json=detachesTree,proto3" json:"detaches_tree,omitempty"`
+	// is_replaced states that a rename takes the removed name.
+	IsReplaced    bool `protobuf:"varint,250,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeLink) Reset() {
 	*x = ChangeLink{}
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3042,7 @@ func (x *ChangeLink) String() string {
 func (*ChangeLink) ProtoMessage() {}
 
 func (x *ChangeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3055,7 @@ func (x *ChangeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLink.ProtoReflect.Descriptor instead.
 func (*ChangeLink) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{29}
+	return file_fragment_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeLink) GetRemoved() *ParentLink {
@@ -2971,6 +3079,13 @@ func (x *ChangeLink) GetDetachesTree() bool {
 	return false
 }
 
+func (x *ChangeLink) GetIsReplaced() bool {
+	if x != nil {
+		return x.IsReplaced
+	}
+	return false
+}
+
 // PublishDraft gives a draft its link and ends its write lease. It fails with CODE_FENCED if that has ended before.
 type PublishDraft struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2983,7 +3098,7 @@ type PublishDraft struct {
 
 func (x *PublishDraft) Reset() {
 	*x = PublishDraft{}
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3110,7 @@ func (x *PublishDraft) String() string {
 func (*PublishDraft) ProtoMessage() {}
 
 func (x *PublishDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3123,7 @@ func (x *PublishDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDraft.ProtoReflect.Descriptor instead.
 func (*PublishDraft) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{30}
+	return file_fragment_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PublishDraft) GetLink() *ParentLink {
@@ -3037,7 +3152,7 @@ type SetCopies struct {
 
 func (x *SetCopies) Reset() {
 	*x = SetCopies{}
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3164,7 @@ func (x *SetCopies) String() string {
 func (*SetCopies) ProtoMessage() {}
 
 func (x *SetCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3177,7 @@ func (x *SetCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCopies.ProtoReflect.Descriptor instead.
 func (*SetCopies) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{31}
+	return file_fragment_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetCopies) GetCopySites() uint32 {
@@ -3086,6 +3201,43 @@ func (x *SetCopies) GetSalvagedSites() uint32 {
 	return 0
 }
 
+// CheckCreation changes nothing. It fails unless the caller may create a file in the directory.
+type CheckCreation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckCreation) Reset() {
+	*x = CheckCreation{}
+	mi := &file_fragment_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckCreation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckCreation) ProtoMessage() {}
+
+func (x *CheckCreation) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckCreation.ProtoReflect.Descriptor instead.
+func (*CheckCreation) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{33}
+}
+
 // CheckParent fails unless the directory's parent is parent. As an intent, it locks that link.
 type CheckParent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3096,7 +3248,7 @@ type CheckParent struct {
 
 func (x *CheckParent) Reset() {
 	*x = CheckParent{}
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3260,7 @@ func (x *CheckParent) String() string {
 func (*CheckParent) ProtoMessage() {}
 
 func (x *CheckParent) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3273,7 @@ func (x *CheckParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckParent.ProtoReflect.Descriptor instead.
 func (*CheckParent) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{32}
+	return file_fragment_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CheckParent) GetParent() uint64 {
@@ -3141,7 +3293,7 @@ type FenceMount struct {
 
 func (x *FenceMount) Reset() {
 	*x = FenceMount{}
-	mi := &file_fragment_proto_msgTypes[33]
+	mi := &file_fragment_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3305,7 @@ func (x *FenceMount) String() string {
 func (*FenceMount) ProtoMessage() {}
 
 func (x *FenceMount) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[33]
+	mi := &file_fragment_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3318,7 @@ func (x *FenceMount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceMount.ProtoReflect.Descriptor instead.
 func (*FenceMount) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{33}
+	return file_fragment_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FenceMount) GetMount() uint64 {
@@ -3188,7 +3340,7 @@ type SetPin struct {
 
 func (x *SetPin) Reset() {
 	*x = SetPin{}
-	mi := &file_fragment_proto_msgTypes[34]
+	mi := &file_fragment_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3352,7 @@ func (x *SetPin) String() string {
 func (*SetPin) ProtoMessage() {}
 
 func (x *SetPin) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[34]
+	mi := &file_fragment_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3365,7 @@ func (x *SetPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPin.ProtoReflect.Descriptor instead.
 func (*SetPin) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{34}
+	return file_fragment_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetPin) GetSite() uint32 {
@@ -3249,7 +3401,7 @@ type AdoptExtents struct {
 
 func (x *AdoptExtents) Reset() {
 	*x = AdoptExtents{}
-	mi := &file_fragment_proto_msgTypes[35]
+	mi := &file_fragment_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3413,7 @@ func (x *AdoptExtents) String() string {
 func (*AdoptExtents) ProtoMessage() {}
 
 func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[35]
+	mi := &file_fragment_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3426,7 @@ func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptExtents.ProtoReflect.Descriptor instead.
 func (*AdoptExtents) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{35}
+	return file_fragment_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AdoptExtents) GetExtents() []*Extent {
@@ -3307,7 +3459,7 @@ type ReplaceSlices struct {
 
 func (x *ReplaceSlices) Reset() {
 	*x = ReplaceSlices{}
-	mi := &file_fragment_proto_msgTypes[36]
+	mi := &file_fragment_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +3471,7 @@ func (x *ReplaceSlices) String() string {
 func (*ReplaceSlices) ProtoMessage() {}
 
 func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[36]
+	mi := &file_fragment_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +3484,7 @@ func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceSlices.ProtoReflect.Descriptor instead.
 func (*ReplaceSlices) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{36}
+	return file_fragment_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplaceSlices) GetSources() []*Slice {
@@ -3365,7 +3517,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_fragment_proto_msgTypes[37]
+	mi := &file_fragment_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3529,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[37]
+	mi := &file_fragment_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,14 +3542,14 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{37}
+	return file_fragment_proto_rawDescGZIP(), []int{39}
 }
 
 var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\"\x84\t\n" +
+	"\x0efragment.proto\x12\x06roamfs\"\xde\t\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3436,7 +3588,13 @@ const file_fragment_proto_rawDesc = "" +
 	"\tsnapshots\x18- \x03(\x06R\tsnapshots\x12.\n" +
 	"\x13omitted_slice_count\x18P \x01(\rR\x11omittedSliceCount\x12'\n" +
 	"\x0flock_generation\x18n \x01(\x04R\x0elockGeneration\x12;\n" +
-	"\x1ais_lock_delegation_revoked\x18o \x01(\bR\x17isLockDelegationRevoked\"\xaf\x03\n" +
+	"\x1ais_lock_delegation_revoked\x18o \x01(\bR\x17isLockDelegationRevoked\x126\n" +
+	"\rforeign_trash\x18\xfa\x01 \x03(\v2\x10.roamfs.TrashKeyR\fforeignTrash\x12 \n" +
+	"\vis_linkable\x18\xfb\x01 \x01(\bR\n" +
+	"isLinkable\"6\n" +
+	"\bTrashKey\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xaf\x03\n" +
 	"\x04Seal\x12'\n" +
 	"\x0finline_manifest\x18\x01 \x01(\fR\x0einlineManifest\x129\n" +
 	"\x10manifest_extents\x18\x02 \x03(\v2\x0e.roamfs.ExtentR\x0fmanifestExtents\x12\x1d\n" +
@@ -3540,7 +3698,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\x8a\f\n" +
+	"sourceSite\"\xcb\f\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -3568,7 +3726,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\rpublish_draft\x183 \x01(\v2\x14.roamfs.PublishDraftH\x00R\fpublishDraft\x12T\n" +
 	"\x16revoke_lock_delegation\x18p \x01(\v2\x1c.roamfs.RevokeLockDelegationH\x00R\x14revokeLockDelegation\x12W\n" +
 	"\x17restore_lock_delegation\x18q \x01(\v2\x1d.roamfs.RestoreLockDelegationH\x00R\x15restoreLockDelegation\x12#\n" +
-	"\fdetach_sites\x18F \x01(\aH\x00R\vdetachSites\x12*\n" +
+	"\fdetach_sites\x18F \x01(\aH\x00R\vdetachSites\x12?\n" +
+	"\x0echeck_creation\x18\xfa\x01 \x01(\v2\x15.roamfs.CheckCreationH\x00R\rcheckCreation\x12*\n" +
 	"\x11revoked_pin_clock\x18  \x01(\x04R\x0frevokedPinClock\x12\x1f\n" +
 	"\vis_implicit\x18! \x01(\bR\n" +
 	"isImplicit\x12!\n" +
@@ -3628,13 +3787,15 @@ const file_fragment_proto_rawDesc = "" +
 	"\x06change\x18\x02 \x01(\v2\x15.roamfs.ContentChangeR\x06change\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\bR\arelease\x12)\n" +
 	"\x10confirm_sequence\x18\x04 \x01(\x04R\x0fconfirmSequence\x12\x1b\n" +
-	"\thas_pages\x18\x05 \x01(\bR\bhasPages\"\xe0\x01\n" +
+	"\thas_pages\x18\x05 \x01(\bR\bhasPages\"\xae\x02\n" +
 	"\rContentChange\x12(\n" +
 	"\rtruncate_size\x18\x01 \x01(\x04H\x00R\ftruncateSize\x88\x01\x01\x12*\n" +
 	"\x0einline_content\x18\x02 \x01(\fH\x01R\rinlineContent\x88\x01\x01\x12%\n" +
 	"\x06slices\x18\x03 \x03(\v2\r.roamfs.SliceR\x06slices\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x19\n" +
-	"\bmtime_ns\x18\x05 \x01(\x10R\amtimeNsB\x10\n" +
+	"\bmtime_ns\x18\x05 \x01(\x10R\amtimeNs\x12&\n" +
+	"\x0eis_replacement\x18\xfa\x01 \x01(\bR\risReplacement\x12$\n" +
+	"\x05holes\x18\xfb\x01 \x03(\v2\r.roamfs.SliceR\x05holesB\x10\n" +
 	"\x0e_truncate_sizeB\x11\n" +
 	"\x0f_inline_content\"\x1d\n" +
 	"\aSetHold\x12\x12\n" +
@@ -3650,12 +3811,14 @@ const file_fragment_proto_rawDesc = "" +
 	"\x0eexpected_child\x18\x02 \x01(\x06R\rexpectedChild\x12#\n" +
 	"\rnames_created\x18\x03 \x01(\bR\fnamesCreated\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x1b\n" +
-	"\tis_relink\x18\x05 \x01(\bR\bisRelink\"\x89\x01\n" +
+	"\tis_relink\x18\x05 \x01(\bR\bisRelink\"\xab\x01\n" +
 	"\n" +
 	"ChangeLink\x12,\n" +
 	"\aremoved\x18\x01 \x01(\v2\x12.roamfs.ParentLinkR\aremoved\x12(\n" +
 	"\x05added\x18\x02 \x01(\v2\x12.roamfs.ParentLinkR\x05added\x12#\n" +
-	"\rdetaches_tree\x18\x03 \x01(\bR\fdetachesTree\"X\n" +
+	"\rdetaches_tree\x18\x03 \x01(\bR\fdetachesTree\x12 \n" +
+	"\vis_replaced\x18\xfa\x01 \x01(\bR\n" +
+	"isReplaced\"X\n" +
 	"\fPublishDraft\x12&\n" +
 	"\x04link\x18\x01 \x01(\v2\x12.roamfs.ParentLinkR\x04link\x12 \n" +
 	"\x04seal\x18\x02 \x01(\v2\f.roamfs.SealR\x04seal\"x\n" +
@@ -3663,7 +3826,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\n" +
 	"copy_sites\x18\x01 \x01(\rR\tcopySites\x12%\n" +
 	"\x0ecomplete_sites\x18\x02 \x01(\rR\rcompleteSites\x12%\n" +
-	"\x0esalvaged_sites\x18\x03 \x01(\rR\rsalvagedSites\"%\n" +
+	"\x0esalvaged_sites\x18\x03 \x01(\rR\rsalvagedSites\"\x0f\n" +
+	"\rCheckCreation\"%\n" +
 	"\vCheckParent\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\"\"\n" +
 	"\n" +
@@ -3699,105 +3863,110 @@ func file_fragment_proto_rawDescGZIP() []byte {
 }
 
 var file_fragment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_fragment_proto_goTypes = []any{
 	(LockType)(0),                 // 0: roamfs.LockType
 	(*Inode)(nil),                 // 1: roamfs.Inode
-	(*Seal)(nil),                  // 2: roamfs.Seal
-	(*SealShare)(nil),             // 3: roamfs.SealShare
-	(*Freeze)(nil),                // 4: roamfs.Freeze
-	(*ParentLink)(nil),            // 5: roamfs.ParentLink
-	(*Entry)(nil),                 // 6: roamfs.Entry
-	(*Xattr)(nil),                 // 7: roamfs.Xattr
-	(*Extent)(nil),                // 8: roamfs.Extent
-	(*Slice)(nil),                 // 9: roamfs.Slice
-	(*SlicePatch)(nil),            // 10: roamfs.SlicePatch
-	(*Writer)(nil),                // 11: roamfs.Writer
-	(*Lock)(nil),                  // 12: roamfs.Lock
-	(*CommitLocks)(nil),           // 13: roamfs.CommitLocks
-	(*RevokeLockDelegation)(nil),  // 14: roamfs.RevokeLockDelegation
-	(*RestoreLockDelegation)(nil), // 15: roamfs.RestoreLockDelegation
-	(*MoveRecord)(nil),            // 16: roamfs.MoveRecord
-	(*Pointer)(nil),               // 17: roamfs.Pointer
-	(*Operation)(nil),             // 18: roamfs.Operation
-	(*Settle)(nil),                // 19: roamfs.Settle
-	(*SetAttributes)(nil),         // 20: roamfs.SetAttributes
-	(*Privileges)(nil),            // 21: roamfs.Privileges
-	(*SetXattr)(nil),              // 22: roamfs.SetXattr
-	(*AcquireWrite)(nil),          // 23: roamfs.AcquireWrite
-	(*WriteThrough)(nil),          // 24: roamfs.WriteThrough
-	(*CommitWrite)(nil),           // 25: roamfs.CommitWrite
-	(*ContentChange)(nil),         // 26: roamfs.ContentChange
-	(*SetHold)(nil),               // 27: roamfs.SetHold
-	(*CreateInode)(nil),           // 28: roamfs.CreateInode
-	(*SetEntry)(nil),              // 29: roamfs.SetEntry
-	(*ChangeLink)(nil),            // 30: roamfs.ChangeLink
-	(*PublishDraft)(nil),          // 31: roamfs.PublishDraft
-	(*SetCopies)(nil),             // 32: roamfs.SetCopies
-	(*CheckParent)(nil),           // 33: roamfs.CheckParent
-	(*FenceMount)(nil),            // 34: roamfs.FenceMount
-	(*SetPin)(nil),                // 35: roamfs.SetPin
-	(*AdoptExtents)(nil),          // 36: roamfs.AdoptExtents
-	(*ReplaceSlices)(nil),         // 37: roamfs.ReplaceSlices
-	(*Purge)(nil),                 // 38: roamfs.Purge
+	(*TrashKey)(nil),              // 2: roamfs.TrashKey
+	(*Seal)(nil),                  // 3: roamfs.Seal
+	(*SealShare)(nil),             // 4: roamfs.SealShare
+	(*Freeze)(nil),                // 5: roamfs.Freeze
+	(*ParentLink)(nil),            // 6: roamfs.ParentLink
+	(*Entry)(nil),                 // 7: roamfs.Entry
+	(*Xattr)(nil),                 // 8: roamfs.Xattr
+	(*Extent)(nil),                // 9: roamfs.Extent
+	(*Slice)(nil),                 // 10: roamfs.Slice
+	(*SlicePatch)(nil),            // 11: roamfs.SlicePatch
+	(*Writer)(nil),                // 12: roamfs.Writer
+	(*Lock)(nil),                  // 13: roamfs.Lock
+	(*CommitLocks)(nil),           // 14: roamfs.CommitLocks
+	(*RevokeLockDelegation)(nil),  // 15: roamfs.RevokeLockDelegation
+	(*RestoreLockDelegation)(nil), // 16: roamfs.RestoreLockDelegation
+	(*MoveRecord)(nil),            // 17: roamfs.MoveRecord
+	(*Pointer)(nil),               // 18: roamfs.Pointer
+	(*Operation)(nil),             // 19: roamfs.Operation
+	(*Settle)(nil),                // 20: roamfs.Settle
+	(*SetAttributes)(nil),         // 21: roamfs.SetAttributes
+	(*Privileges)(nil),            // 22: roamfs.Privileges
+	(*SetXattr)(nil),              // 23: roamfs.SetXattr
+	(*AcquireWrite)(nil),          // 24: roamfs.AcquireWrite
+	(*WriteThrough)(nil),          // 25: roamfs.WriteThrough
+	(*CommitWrite)(nil),           // 26: roamfs.CommitWrite
+	(*ContentChange)(nil),         // 27: roamfs.ContentChange
+	(*SetHold)(nil),               // 28: roamfs.SetHold
+	(*CreateInode)(nil),           // 29: roamfs.CreateInode
+	(*SetEntry)(nil),              // 30: roamfs.SetEntry
+	(*ChangeLink)(nil),            // 31: roamfs.ChangeLink
+	(*PublishDraft)(nil),          // 32: roamfs.PublishDraft
+	(*SetCopies)(nil),             // 33: roamfs.SetCopies
+	(*CheckCreation)(nil),         // 34: roamfs.CheckCreation
+	(*CheckParent)(nil),           // 35: roamfs.CheckParent
+	(*FenceMount)(nil),            // 36: roamfs.FenceMount
+	(*SetPin)(nil),                // 37: roamfs.SetPin
+	(*AdoptExtents)(nil),          // 38: roamfs.AdoptExtents
+	(*ReplaceSlices)(nil),         // 39: roamfs.ReplaceSlices
+	(*Purge)(nil),                 // 40: roamfs.Purge
 }
 var file_fragment_proto_depIdxs = []int32{
-	5,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
-	7,  // 1: roamfs.Inode.xattrs:type_name -> roamfs.Xattr
-	9,  // 2: roamfs.Inode.slices:type_name -> roamfs.Slice
-	11, // 3: roamfs.Inode.writer:type_name -> roamfs.Writer
-	12, // 4: roamfs.Inode.locks:type_name -> roamfs.Lock
-	16, // 5: roamfs.Inode.last_move:type_name -> roamfs.MoveRecord
-	2,  // 6: roamfs.Inode.seal:type_name -> roamfs.Seal
-	4,  // 7: roamfs.Inode.freeze:type_name -> roamfs.Freeze
-	8,  // 8: roamfs.Seal.manifest_extents:type_name -> roamfs.Extent
-	3,  // 9: roamfs.Seal.shares:type_name -> roamfs.SealShare
-	8,  // 10: roamfs.Slice.extent:type_name -> roamfs.Extent
-	9,  // 11: roamfs.SlicePatch.slices:type_name -> roamfs.Slice
-	0,  // 12: roamfs.Lock.type:type_name -> roamfs.LockType
-	12, // 13: roamfs.CommitLocks.locks:type_name -> roamfs.Lock
-	20, // 14: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
-	22, // 15: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
-	23, // 16: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
-	25, // 17: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
-	12, // 18: roamfs.Operation.set_lock:type_name -> roamfs.Lock
-	27, // 19: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
-	32, // 20: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
-	24, // 21: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
-	19, // 22: roamfs.Operation.settle:type_name -> roamfs.Settle
-	13, // 23: roamfs.Operation.commit_locks:type_name -> roamfs.CommitLocks
-	28, // 24: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	29, // 25: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	30, // 26: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	33, // 27: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	34, // 28: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	35, // 29: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	36, // 30: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	38, // 31: roamfs.Operation.purge:type_name -> roamfs.Purge
-	37, // 32: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	31, // 33: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
-	14, // 34: roamfs.Operation.revoke_lock_delegation:type_name -> roamfs.RevokeLockDelegation
-	15, // 35: roamfs.Operation.restore_lock_delegation:type_name -> roamfs.RestoreLockDelegation
-	21, // 36: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
-	21, // 37: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
-	21, // 38: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
-	8,  // 39: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
-	26, // 40: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	9,  // 41: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	1,  // 42: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	6,  // 43: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	5,  // 44: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	5,  // 45: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	5,  // 46: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
-	2,  // 47: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
-	8,  // 48: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	9,  // 49: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	8,  // 50: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	6,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
+	8,  // 1: roamfs.Inode.xattrs:type_name -> roamfs.Xattr
+	10, // 2: roamfs.Inode.slices:type_name -> roamfs.Slice
+	12, // 3: roamfs.Inode.writer:type_name -> roamfs.Writer
+	13, // 4: roamfs.Inode.locks:type_name -> roamfs.Lock
+	17, // 5: roamfs.Inode.last_move:type_name -> roamfs.MoveRecord
+	3,  // 6: roamfs.Inode.seal:type_name -> roamfs.Seal
+	5,  // 7: roamfs.Inode.freeze:type_name -> roamfs.Freeze
+	2,  // 8: roamfs.Inode.foreign_trash:type_name -> roamfs.TrashKey
+	9,  // 9: roamfs.Seal.manifest_extents:type_name -> roamfs.Extent
+	4,  // 10: roamfs.Seal.shares:type_name -> roamfs.SealShare
+	9,  // 11: roamfs.Slice.extent:type_name -> roamfs.Extent
+	10, // 12: roamfs.SlicePatch.slices:type_name -> roamfs.Slice
+	0,  // 13: roamfs.Lock.type:type_name -> roamfs.LockType
+	13, // 14: roamfs.CommitLocks.locks:type_name -> roamfs.Lock
+	21, // 15: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
+	23, // 16: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
+	24, // 17: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
+	26, // 18: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
+	13, // 19: roamfs.Operation.set_lock:type_name -> roamfs.Lock
+	28, // 20: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
+	33, // 21: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
+	25, // 22: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
+	20, // 23: roamfs.Operation.settle:type_name -> roamfs.Settle
+	14, // 24: roamfs.Operation.commit_locks:type_name -> roamfs.CommitLocks
+	29, // 25: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	30, // 26: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	31, // 27: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	35, // 28: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	36, // 29: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	37, // 30: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	38, // 31: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	40, // 32: roamfs.Operation.purge:type_name -> roamfs.Purge
+	39, // 33: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	32, // 34: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
+	15, // 35: roamfs.Operation.revoke_lock_delegation:type_name -> roamfs.RevokeLockDelegation
+	16, // 36: roamfs.Operation.restore_lock_delegation:type_name -> roamfs.RestoreLockDelegation
+	34, // 37: roamfs.Operation.check_creation:type_name -> roamfs.CheckCreation
+	22, // 38: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	22, // 39: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	22, // 40: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
+	9,  // 41: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
+	27, // 42: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	10, // 43: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	10, // 44: roamfs.ContentChange.holes:type_name -> roamfs.Slice
+	1,  // 45: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	7,  // 46: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	6,  // 47: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	6,  // 48: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	6,  // 49: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
+	3,  // 50: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
+	9,  // 51: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	10, // 52: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	9,  // 53: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -3805,7 +3974,7 @@ func file_fragment_proto_init() {
 	if File_fragment_proto != nil {
 		return
 	}
-	file_fragment_proto_msgTypes[17].OneofWrappers = []any{
+	file_fragment_proto_msgTypes[18].OneofWrappers = []any{
 		(*Operation_SetAttributes)(nil),
 		(*Operation_SetXattr)(nil),
 		(*Operation_AcquireWrite)(nil),
@@ -3829,17 +3998,18 @@ func file_fragment_proto_init() {
 		(*Operation_RevokeLockDelegation)(nil),
 		(*Operation_RestoreLockDelegation)(nil),
 		(*Operation_DetachSites)(nil),
+		(*Operation_CheckCreation)(nil),
 	}
-	file_fragment_proto_msgTypes[19].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[23].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[25].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[20].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[24].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,8 +38,10 @@ type FsckRead struct {
 	AfterMove *uint64 `protobuf:"varint,11,opt,name=after_move,json=afterMove,proto3,oneof" json:"after_move,omitempty"`
 	// manifest_extent, if present, asks instead for the bytes of that extent, from any site, in FsckPage.data.
 	ManifestExtent *Extent `protobuf:"bytes,12,opt,name=manifest_extent,json=manifestExtent,proto3" json:"manifest_extent,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// after_trash, if present, asks instead for FsckPage.trash, above that number.
+	AfterTrash    *uint64 `protobuf:"varint,250,opt,name=after_trash,json=afterTrash,proto3,oneof" json:"after_trash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FsckRead) Reset() {
@@ -112,6 +114,13 @@ func (x *FsckRead) GetManifestExtent() *Extent {
 		return x.ManifestExtent
 	}
 	return nil
+}
+
+func (x *FsckRead) GetAfterTrash() uint64 {
+	if x != nil && x.AfterTrash != nil {
+		return *x.AfterTrash
+	}
+	return 0
 }
 
 type FsckKey struct {
@@ -187,7 +196,8 @@ type FsckPage struct {
 	Moves        []*Pointer `protobuf:"bytes,11,rep,name=moves,proto3" json:"moves,omitempty"`
 	MoveSequence uint64     `protobuf:"varint,12,opt,name=move_sequence,json=moveSequence,proto3" json:"move_sequence,omitempty"`
 	// data is empty if no site has the extent.
-	Data          []byte `protobuf:"bytes,13,opt,name=data,proto3" json:"data,omitempty"`
+	Data          []byte            `protobuf:"bytes,13,opt,name=data,proto3" json:"data,omitempty"`
+	Trash         []*FsckTrashEntry `protobuf:"bytes,250,rep,name=trash,proto3" json:"trash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +281,82 @@ func (x *FsckPage) GetData() []byte {
 	return nil
 }
 
+func (x *FsckPage) GetTrash() []*FsckTrashEntry {
+	if x != nil {
+		return x.Trash
+	}
+	return nil
+}
+
+// FsckTrashEntry is a TrashEntry of file. extents and damage are those of an FsckRecord.
+type FsckTrashEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	File          uint64                 `protobuf:"fixed64,2,opt,name=file,proto3" json:"file,omitempty"`
+	Extents       []*Extent              `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
+	Damage        string                 `protobuf:"bytes,4,opt,name=damage,proto3" json:"damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FsckTrashEntry) Reset() {
+	*x = FsckTrashEntry{}
+	mi := &file_fsck_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FsckTrashEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FsckTrashEntry) ProtoMessage() {}
+
+func (x *FsckTrashEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_fsck_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FsckTrashEntry.ProtoReflect.Descriptor instead.
+func (*FsckTrashEntry) Descriptor() ([]byte, []int) {
+	return file_fsck_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FsckTrashEntry) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *FsckTrashEntry) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *FsckTrashEntry) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+func (x *FsckTrashEntry) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
 // FsckRecord is what one site stores about one fragment.
 type FsckRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -308,7 +394,7 @@ type FsckRecord struct {
 
 func (x *FsckRecord) Reset() {
 	*x = FsckRecord{}
-	mi := &file_fsck_proto_msgTypes[3]
+	mi := &file_fsck_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +406,7 @@ func (x *FsckRecord) String() string {
 func (*FsckRecord) ProtoMessage() {}
 
 func (x *FsckRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fsck_proto_msgTypes[3]
+	mi := &file_fsck_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +419,7 @@ func (x *FsckRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRecord.ProtoReflect.Descriptor instead.
 func (*FsckRecord) Descriptor() ([]byte, []int) {
-	return file_fsck_proto_rawDescGZIP(), []int{3}
+	return file_fsck_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FsckRecord) GetFragment() uint64 {
@@ -473,7 +559,7 @@ type FsckTransfer struct {
 
 func (x *FsckTransfer) Reset() {
 	*x = FsckTransfer{}
-	mi := &file_fsck_proto_msgTypes[4]
+	mi := &file_fsck_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +571,7 @@ func (x *FsckTransfer) String() string {
 func (*FsckTransfer) ProtoMessage() {}
 
 func (x *FsckTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_fsck_proto_msgTypes[4]
+	mi := &file_fsck_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +584,7 @@ func (x *FsckTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckTransfer.ProtoReflect.Descriptor instead.
 func (*FsckTransfer) Descriptor() ([]byte, []int) {
-	return file_fsck_proto_rawDescGZIP(), []int{4}
+	return file_fsck_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FsckTransfer) GetDestinationSite() uint32 {
@@ -527,7 +613,7 @@ type FsckInspect struct {
 
 func (x *FsckInspect) Reset() {
 	*x = FsckInspect{}
-	mi := &file_fsck_proto_msgTypes[5]
+	mi := &file_fsck_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +625,7 @@ func (x *FsckInspect) String() string {
 func (*FsckInspect) ProtoMessage() {}
 
 func (x *FsckInspect) ProtoReflect() protoreflect.Message {
-	mi := &file_fsck_proto_msgTypes[5]
+	mi := &file_fsck_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +638,7 @@ func (x *FsckInspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckInspect.ProtoReflect.Descriptor instead.
 func (*FsckInspect) Descriptor() ([]byte, []int) {
-	return file_fsck_proto_rawDescGZIP(), []int{5}
+	return file_fsck_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FsckInspect) GetClaims() []*ExtentClaim {
@@ -582,7 +668,7 @@ type FsckReplicaCounts struct {
 
 func (x *FsckReplicaCounts) Reset() {
 	*x = FsckReplicaCounts{}
-	mi := &file_fsck_proto_msgTypes[6]
+	mi := &file_fsck_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +680,7 @@ func (x *FsckReplicaCounts) String() string {
 func (*FsckReplicaCounts) ProtoMessage() {}
 
 func (x *FsckReplicaCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fsck_proto_msgTypes[6]
+	mi := &file_fsck_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +693,7 @@ func (x *FsckReplicaCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckReplicaCounts.ProtoReflect.Descriptor instead.
 func (*FsckReplicaCounts) Descriptor() ([]byte, []int) {
-	return file_fsck_proto_rawDescGZIP(), []int{6}
+	return file_fsck_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FsckReplicaCounts) GetDurable() uint32 {
@@ -650,7 +736,7 @@ type FsckDigest struct {
 
 func (x *FsckDigest) Reset() {
 	*x = FsckDigest{}
-	mi := &file_fsck_proto_msgTypes[7]
+	mi := &file_fsck_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +748,7 @@ func (x *FsckDigest) String() string {
 func (*FsckDigest) ProtoMessage() {}
 
 func (x *FsckDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_fsck_proto_msgTypes[7]
+	mi := &file_fsck_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +761,7 @@ func (x *FsckDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckDigest.ProtoReflect.Descriptor instead.
 func (*FsckDigest) Descriptor() ([]byte, []int) {
-	return file_fsck_proto_rawDescGZIP(), []int{7}
+	return file_fsck_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FsckDigest) GetAppliedIndex() uint64 {
@@ -698,7 +784,7 @@ const file_fsck_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fsck.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\n" +
-	"seal.proto\"\x94\x02\n" +
+	"seal.proto\"\xcb\x02\n" +
 	"\bFsckRead\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\x04keys\x18\x02 \x03(\v2\x0f.roamfs.FsckKeyR\x04keys\x12%\n" +
@@ -707,12 +793,15 @@ const file_fsck_proto_rawDesc = "" +
 	" \x01(\v2\x11.roamfs.ReferenceR\x0eafterReference\x12\"\n" +
 	"\n" +
 	"after_move\x18\v \x01(\x04H\x00R\tafterMove\x88\x01\x01\x127\n" +
-	"\x0fmanifest_extent\x18\f \x01(\v2\x0e.roamfs.ExtentR\x0emanifestExtentB\r\n" +
-	"\v_after_move\"f\n" +
+	"\x0fmanifest_extent\x18\f \x01(\v2\x0e.roamfs.ExtentR\x0emanifestExtent\x12%\n" +
+	"\vafter_trash\x18\xfa\x01 \x01(\x04H\x01R\n" +
+	"afterTrash\x88\x01\x01B\r\n" +
+	"\v_after_moveB\x0e\n" +
+	"\f_after_trash\"f\n" +
 	"\aFsckKey\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12+\n" +
-	"\x11includes_manifest\x18\x03 \x01(\bR\x10includesManifest\"\x82\x02\n" +
+	"\x11includes_manifest\x18\x03 \x01(\bR\x10includesManifest\"\xb1\x02\n" +
 	"\bFsckPage\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.roamfs.FsckRecordR\arecords\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1a\n" +
@@ -723,7 +812,13 @@ const file_fsck_proto_rawDesc = "" +
 	"references\x12%\n" +
 	"\x05moves\x18\v \x03(\v2\x0f.roamfs.PointerR\x05moves\x12#\n" +
 	"\rmove_sequence\x18\f \x01(\x04R\fmoveSequence\x12\x12\n" +
-	"\x04data\x18\r \x01(\fR\x04data\"\xfd\x04\n" +
+	"\x04data\x18\r \x01(\fR\x04data\x12-\n" +
+	"\x05trash\x18\xfa\x01 \x03(\v2\x16.roamfs.FsckTrashEntryR\x05trash\"~\n" +
+	"\x0eFsckTrashEntry\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04file\x18\x02 \x01(\x06R\x04file\x12(\n" +
+	"\aextents\x18\x03 \x03(\v2\x0e.roamfs.ExtentR\aextents\x12\x16\n" +
+	"\x06damage\x18\x04 \x01(\tR\x06damage\"\xfd\x04\n" +
 	"\n" +
 	"FsckRecord\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
@@ -776,46 +871,49 @@ func file_fsck_proto_rawDescGZIP() []byte {
 	return file_fsck_proto_rawDescData
 }
 
-var file_fsck_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fsck_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fsck_proto_goTypes = []any{
 	(*FsckRead)(nil),          // 0: roamfs.FsckRead
 	(*FsckKey)(nil),           // 1: roamfs.FsckKey
 	(*FsckPage)(nil),          // 2: roamfs.FsckPage
-	(*FsckRecord)(nil),        // 3: roamfs.FsckRecord
-	(*FsckTransfer)(nil),      // 4: roamfs.FsckTransfer
-	(*FsckInspect)(nil),       // 5: roamfs.FsckInspect
-	(*FsckReplicaCounts)(nil), // 6: roamfs.FsckReplicaCounts
-	(*FsckDigest)(nil),        // 7: roamfs.FsckDigest
-	(*Reference)(nil),         // 8: roamfs.Reference
-	(*Extent)(nil),            // 9: roamfs.Extent
-	(*Pointer)(nil),           // 10: roamfs.Pointer
-	(*ParentLink)(nil),        // 11: roamfs.ParentLink
-	(*Entry)(nil),             // 12: roamfs.Entry
-	(*Seal)(nil),              // 13: roamfs.Seal
-	(*Inode)(nil),             // 14: roamfs.Inode
-	(*ExtentClaim)(nil),       // 15: roamfs.ExtentClaim
+	(*FsckTrashEntry)(nil),    // 3: roamfs.FsckTrashEntry
+	(*FsckRecord)(nil),        // 4: roamfs.FsckRecord
+	(*FsckTransfer)(nil),      // 5: roamfs.FsckTransfer
+	(*FsckInspect)(nil),       // 6: roamfs.FsckInspect
+	(*FsckReplicaCounts)(nil), // 7: roamfs.FsckReplicaCounts
+	(*FsckDigest)(nil),        // 8: roamfs.FsckDigest
+	(*Reference)(nil),         // 9: roamfs.Reference
+	(*Extent)(nil),            // 10: roamfs.Extent
+	(*Pointer)(nil),           // 11: roamfs.Pointer
+	(*ParentLink)(nil),        // 12: roamfs.ParentLink
+	(*Entry)(nil),             // 13: roamfs.Entry
+	(*Seal)(nil),              // 14: roamfs.Seal
+	(*Inode)(nil),             // 15: roamfs.Inode
+	(*ExtentClaim)(nil),       // 16: roamfs.ExtentClaim
 }
 var file_fsck_proto_depIdxs = []int32{
 	1,  // 0: roamfs.FsckRead.keys:type_name -> roamfs.FsckKey
-	8,  // 1: roamfs.FsckRead.after_reference:type_name -> roamfs.Reference
-	9,  // 2: roamfs.FsckRead.manifest_extent:type_name -> roamfs.Extent
-	3,  // 3: roamfs.FsckPage.records:type_name -> roamfs.FsckRecord
-	8,  // 4: roamfs.FsckPage.references:type_name -> roamfs.Reference
-	10, // 5: roamfs.FsckPage.moves:type_name -> roamfs.Pointer
-	11, // 6: roamfs.FsckRecord.links:type_name -> roamfs.ParentLink
-	12, // 7: roamfs.FsckRecord.entries:type_name -> roamfs.Entry
-	9,  // 8: roamfs.FsckRecord.extents:type_name -> roamfs.Extent
-	4,  // 9: roamfs.FsckRecord.transfers:type_name -> roamfs.FsckTransfer
-	10, // 10: roamfs.FsckRecord.pointer:type_name -> roamfs.Pointer
-	13, // 11: roamfs.FsckRecord.seal:type_name -> roamfs.Seal
-	14, // 12: roamfs.FsckRecord.pin:type_name -> roamfs.Inode
-	14, // 13: roamfs.FsckRecord.revoked_pin:type_name -> roamfs.Inode
-	15, // 14: roamfs.FsckInspect.claims:type_name -> roamfs.ExtentClaim
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 1: roamfs.FsckRead.after_reference:type_name -> roamfs.Reference
+	10, // 2: roamfs.FsckRead.manifest_extent:type_name -> roamfs.Extent
+	4,  // 3: roamfs.FsckPage.records:type_name -> roamfs.FsckRecord
+	9,  // 4: roamfs.FsckPage.references:type_name -> roamfs.Reference
+	11, // 5: roamfs.FsckPage.moves:type_name -> roamfs.Pointer
+	3,  // 6: roamfs.FsckPage.trash:type_name -> roamfs.FsckTrashEntry
+	10, // 7: roamfs.FsckTrashEntry.extents:type_name -> roamfs.Extent
+	12, // 8: roamfs.FsckRecord.links:type_name -> roamfs.ParentLink
+	13, // 9: roamfs.FsckRecord.entries:type_name -> roamfs.Entry
+	10, // 10: roamfs.FsckRecord.extents:type_name -> roamfs.Extent
+	5,  // 11: roamfs.FsckRecord.transfers:type_name -> roamfs.FsckTransfer
+	11, // 12: roamfs.FsckRecord.pointer:type_name -> roamfs.Pointer
+	14, // 13: roamfs.FsckRecord.seal:type_name -> roamfs.Seal
+	15, // 14: roamfs.FsckRecord.pin:type_name -> roamfs.Inode
+	15, // 15: roamfs.FsckRecord.revoked_pin:type_name -> roamfs.Inode
+	16, // 16: roamfs.FsckInspect.claims:type_name -> roamfs.ExtentClaim
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fsck_proto_init() }
@@ -833,7 +931,7 @@ func file_fsck_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fsck_proto_rawDesc), len(file_fsck_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

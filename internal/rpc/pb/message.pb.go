@@ -376,6 +376,7 @@ type Message struct {
 	//	*Message_Load
 	//	*Message_WorkingSet
 	//	*Message_ReadPage
+	//	*Message_Trash
 	//	*Message_NodeHeartbeat
 	//	*Message_NodeRenewal
 	//	*Message_FencedMount
@@ -610,6 +611,15 @@ func (x *Message) GetReadPage() *ReadPage {
 	if x != nil {
 		if x, ok := x.Body.(*Message_ReadPage); ok {
 			return x.ReadPage
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetTrash() *TrashRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Trash); ok {
+			return x.Trash
 		}
 	}
 	return nil
@@ -867,6 +877,10 @@ type Message_ReadPage struct {
 	ReadPage *ReadPage `protobuf:"bytes,120,opt,name=read_page,json=readPage,proto3,oneof"`
 }
 
+type Message_Trash struct {
+	Trash *TrashRequest `protobuf:"bytes,250,opt,name=trash,proto3,oneof"`
+}
+
 type Message_NodeHeartbeat struct {
 	// Between a mount and a node, for all shards that the node leads.
 	NodeHeartbeat *NodeHeartbeat `protobuf:"bytes,140,opt,name=node_heartbeat,json=nodeHeartbeat,proto3,oneof"`
@@ -987,6 +1001,8 @@ func (*Message_WorkingSet) isMessage_Body() {}
 
 func (*Message_ReadPage) isMessage_Body() {}
 
+func (*Message_Trash) isMessage_Body() {}
+
 func (*Message_NodeHeartbeat) isMessage_Body() {}
 
 func (*Message_NodeRenewal) isMessage_Body() {}
@@ -1100,7 +1116,8 @@ type Reply struct {
 	// takeover answers a Move that has one.
 	Takeover *TakeoverResult `protobuf:"bytes,100,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	// resolve answers QueryDecision.
-	Resolve       *Resolve `protobuf:"bytes,150,opt,name=resolve,proto3" json:"resolve,omitempty"`
+	Resolve       *Resolve    `protobuf:"bytes,150,opt,name=resolve,proto3" json:"resolve,omitempty"`
+	Trash         *TrashReply `protobuf:"bytes,250,opt,name=trash,proto3" json:"trash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1376,6 +1393,13 @@ func (x *Reply) GetTakeover() *TakeoverResult {
 func (x *Reply) GetResolve() *Resolve {
 	if x != nil {
 		return x.Resolve
+	}
+	return nil
+}
+
+func (x *Reply) GetTrash() *TrashReply {
+	if x != nil {
+		return x.Trash
 	}
 	return nil
 }
@@ -2303,8 +2327,10 @@ type Credentials struct {
 	HasUnknownGroups bool `protobuf:"varint,9,opt,name=has_unknown_groups,json=hasUnknownGroups,proto3" json:"has_unknown_groups,omitempty"`
 	// may_link_any_file states that the caller's machine has fs.protected_hardlinks set to 0.
 	MayLinkAnyFile bool `protobuf:"varint,10,opt,name=may_link_any_file,json=mayLinkAnyFile,proto3" json:"may_link_any_file,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// process, if not 0, is equal in the removals of one process or command. It becomes TrashEntry.remover.
+	Process       uint64 `protobuf:"fixed64,250,opt,name=process,proto3" json:"process,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Credentials) Reset() {
@@ -2405,6 +2431,13 @@ func (x *Credentials) GetMayLinkAnyFile() bool {
 		return x.MayLinkAnyFile
 	}
 	return false
+}
+
+func (x *Credentials) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
 }
 
 type UserNamespace struct {
@@ -2535,6 +2568,8 @@ type Create struct {
 	// its inline content or the target of its link. Of the fields from symlink_target on, only acquire_write applies.
 	Template      *Inode `protobuf:"bytes,20,opt,name=template,proto3" json:"template,omitempty"`
 	InlineContent []byte `protobuf:"bytes,21,opt,name=inline_content,json=inlineContent,proto3" json:"inline_content,omitempty"`
+	// is_unnamed creates a regular file as an orphan with Inode.is_linkable. name is then empty, and file 0.
+	IsUnnamed     bool `protobuf:"varint,250,opt,name=is_unnamed,json=isUnnamed,proto3" json:"is_unnamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2658,6 +2693,13 @@ func (x *Create) GetInlineContent() []byte {
 		return x.InlineContent
 	}
 	return nil
+}
+
+func (x *Create) GetIsUnnamed() bool {
+	if x != nil {
+		return x.IsUnnamed
+	}
+	return false
 }
 
 // Publish makes a name refer to a draft, or to nothing, and detaches the tree that had the name.
@@ -4637,15 +4679,17 @@ func (x *ExtentClaim) GetFence() uint64 {
 
 // Origin identifies the mutation that operations belong to. It is absent for a shard's own operations.
 type Origin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mount         uint64                 `protobuf:"fixed64,1,opt,name=mount,proto3" json:"mount,omitempty"`
-	Site          uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Floor         uint64                 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
-	Credentials   *Credentials           `protobuf:"bytes,5,opt,name=credentials,proto3" json:"credentials,omitempty"`
-	Abandoned     *Abandoned             `protobuf:"bytes,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Mount       uint64                 `protobuf:"fixed64,1,opt,name=mount,proto3" json:"mount,omitempty"`
+	Site        uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
+	Sequence    uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Floor       uint64                 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	Credentials *Credentials           `protobuf:"bytes,5,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	Abandoned   *Abandoned             `protobuf:"bytes,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// trash_retention_ns, if not 0, makes removals and truncations add a TrashEntry. The coordinator's leader sets it.
+	TrashRetentionNs int64 `protobuf:"varint,250,opt,name=trash_retention_ns,json=trashRetentionNs,proto3" json:"trash_retention_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Origin) Reset() {
@@ -4718,6 +4762,13 @@ func (x *Origin) GetAbandoned() *Abandoned {
 		return x.Abandoned
 	}
 	return nil
+}
+
+func (x *Origin) GetTrashRetentionNs() int64 {
+	if x != nil {
+		return x.TrashRetentionNs
+	}
+	return 0
 }
 
 // Prepare validates operations, which are all on one fragment, and stores them as an intent.
@@ -5554,12 +5605,12 @@ var File_message_proto protoreflect.FileDescriptor
 const file_message_proto_rawDesc = "" +
 	"\n" +
 	"\rmessage.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\x1a\x11transaction.proto\"]\n" +
+	"seal.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"]\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xad\x10\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xdc\x10\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -5590,7 +5641,8 @@ const file_message_proto_rawDesc = "" +
 	"\x04load\x18Z \x01(\v2\f.roamfs.LoadH\x00R\x04load\x12;\n" +
 	"\vworking_set\x18[ \x01(\v2\x18.roamfs.StoredWorkingSetH\x00R\n" +
 	"workingSet\x12/\n" +
-	"\tread_page\x18x \x01(\v2\x10.roamfs.ReadPageH\x00R\breadPage\x12?\n" +
+	"\tread_page\x18x \x01(\v2\x10.roamfs.ReadPageH\x00R\breadPage\x12-\n" +
+	"\x05trash\x18\xfa\x01 \x01(\v2\x14.roamfs.TrashRequestH\x00R\x05trash\x12?\n" +
 	"\x0enode_heartbeat\x18\x8c\x01 \x01(\v2\x15.roamfs.NodeHeartbeatH\x00R\rnodeHeartbeat\x129\n" +
 	"\fnode_renewal\x18\x8d\x01 \x01(\v2\x13.roamfs.NodeRenewalH\x00R\vnodeRenewal\x12$\n" +
 	"\ffenced_mount\x18\x8e\x01 \x01(\x06H\x00R\vfencedMount\x12+\n" +
@@ -5617,7 +5669,7 @@ const file_message_proto_rawDesc = "" +
 	"\vcheck_loans\x187 \x01(\v2\x12.roamfs.CheckLoansH\x00R\n" +
 	"checkLoans\x12+\n" +
 	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
-	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xd1\n" +
+	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xfc\n" +
 	"\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
@@ -5659,7 +5711,8 @@ const file_message_proto_rawDesc = "" +
 	"\aentries\x18x \x03(\v2\r.roamfs.EntryR\aentries\x12/\n" +
 	"\vdescendants\x18y \x03(\v2\r.roamfs.GrantR\vdescendants\x122\n" +
 	"\btakeover\x18d \x01(\v2\x16.roamfs.TakeoverResultR\btakeover\x12*\n" +
-	"\aresolve\x18\x96\x01 \x01(\v2\x0f.roamfs.ResolveR\aresolve\"F\n" +
+	"\aresolve\x18\x96\x01 \x01(\v2\x0f.roamfs.ResolveR\aresolve\x12)\n" +
+	"\x05trash\x18\xfa\x01 \x01(\v2\x12.roamfs.TrashReplyR\x05trash\"F\n" +
 	"\x0eHandoffCursors\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
@@ -5748,7 +5801,7 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x18\x02 \x03(\x04R\n" +
 	"unresolved\x12 \n" +
-	"\vunconfirmed\x18\x03 \x03(\x04R\vunconfirmed\"\xda\x02\n" +
+	"\vunconfirmed\x18\x03 \x03(\x04R\vunconfirmed\"\xf5\x02\n" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
@@ -5762,13 +5815,14 @@ const file_message_proto_rawDesc = "" +
 	"\x0euser_namespace\x18\b \x01(\v2\x15.roamfs.UserNamespaceR\ruserNamespace\x12,\n" +
 	"\x12has_unknown_groups\x18\t \x01(\bR\x10hasUnknownGroups\x12)\n" +
 	"\x11may_link_any_file\x18\n" +
-	" \x01(\bR\x0emayLinkAnyFile\"Y\n" +
+	" \x01(\bR\x0emayLinkAnyFile\x12\x19\n" +
+	"\aprocess\x18\xfa\x01 \x01(\x06R\aprocess\"Y\n" +
 	"\rUserNamespace\x12#\n" +
 	"\x04uids\x18\x01 \x03(\v2\x0f.roamfs.IDRangeR\x04uids\x12#\n" +
 	"\x04gids\x18\x02 \x03(\v2\x0f.roamfs.IDRangeR\x04gids\"5\n" +
 	"\aIDRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xba\x03\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xda\x03\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -5785,7 +5839,9 @@ const file_message_proto_rawDesc = "" +
 	"attributes\x18\v \x01(\v2\x15.roamfs.SetAttributesR\n" +
 	"attributes\x12)\n" +
 	"\btemplate\x18\x14 \x01(\v2\r.roamfs.InodeR\btemplate\x12%\n" +
-	"\x0einline_content\x18\x15 \x01(\fR\rinlineContent\"\x8f\x01\n" +
+	"\x0einline_content\x18\x15 \x01(\fR\rinlineContent\x12\x1e\n" +
+	"\n" +
+	"is_unnamed\x18\xfa\x01 \x01(\bR\tisUnnamed\"\x8f\x01\n" +
 	"\aPublish\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1a\n" +
@@ -5932,14 +5988,15 @@ const file_message_proto_rawDesc = "" +
 	"\vExtentClaim\x12&\n" +
 	"\x06extent\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x04R\x05fence\"\xcc\x01\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\"\xfb\x01\n" +
 	"\x06Origin\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x125\n" +
 	"\vcredentials\x18\x05 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12/\n" +
-	"\tabandoned\x18\x06 \x01(\v2\x11.roamfs.AbandonedR\tabandoned\"\xdf\x01\n" +
+	"\tabandoned\x18\x06 \x01(\v2\x11.roamfs.AbandonedR\tabandoned\x12-\n" +
+	"\x12trash_retention_ns\x18\xfa\x01 \x01(\x03R\x10trashRetentionNs\"\xdf\x01\n" +
 	"\aPrepare\x127\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x12&\n" +
 	"\x06origin\x18\x02 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
@@ -6103,29 +6160,31 @@ var file_message_proto_goTypes = []any{
 	(*Pointer)(nil),          // 59: roamfs.Pointer
 	(*Load)(nil),             // 60: roamfs.Load
 	(*StoredWorkingSet)(nil), // 61: roamfs.StoredWorkingSet
-	(*Resolve)(nil),          // 62: roamfs.Resolve
-	(*SetPin)(nil),           // 63: roamfs.SetPin
-	(*Push)(nil),             // 64: roamfs.Push
-	(*Recover)(nil),          // 65: roamfs.Recover
-	(*LinkEstimate)(nil),     // 66: roamfs.LinkEstimate
-	(*TreeReply)(nil),        // 67: roamfs.TreeReply
-	(*RecoveryReply)(nil),    // 68: roamfs.RecoveryReply
-	(*Entry)(nil),            // 69: roamfs.Entry
-	(*Inode)(nil),            // 70: roamfs.Inode
-	(*SlicePatch)(nil),       // 71: roamfs.SlicePatch
-	(*Operation)(nil),        // 72: roamfs.Operation
-	(*CommitWrite)(nil),      // 73: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 74: roamfs.SetAttributes
-	(*Seal)(nil),             // 75: roamfs.Seal
-	(*FreezeTree)(nil),       // 76: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 77: roamfs.AddReferences
-	(*CaptureTree)(nil),      // 78: roamfs.CaptureTree
-	(*ChangeBatch)(nil),      // 79: roamfs.ChangeBatch
-	(*DetachChildren)(nil),   // 80: roamfs.DetachChildren
-	(*Lock)(nil),             // 81: roamfs.Lock
-	(*Extent)(nil),           // 82: roamfs.Extent
-	(*TransactionID)(nil),    // 83: roamfs.TransactionID
-	(*ParentLink)(nil),       // 84: roamfs.ParentLink
+	(*TrashRequest)(nil),     // 62: roamfs.TrashRequest
+	(*Resolve)(nil),          // 63: roamfs.Resolve
+	(*SetPin)(nil),           // 64: roamfs.SetPin
+	(*Push)(nil),             // 65: roamfs.Push
+	(*Recover)(nil),          // 66: roamfs.Recover
+	(*LinkEstimate)(nil),     // 67: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 68: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 69: roamfs.RecoveryReply
+	(*Entry)(nil),            // 70: roamfs.Entry
+	(*TrashReply)(nil),       // 71: roamfs.TrashReply
+	(*Inode)(nil),            // 72: roamfs.Inode
+	(*SlicePatch)(nil),       // 73: roamfs.SlicePatch
+	(*Operation)(nil),        // 74: roamfs.Operation
+	(*CommitWrite)(nil),      // 75: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 76: roamfs.SetAttributes
+	(*Seal)(nil),             // 77: roamfs.Seal
+	(*FreezeTree)(nil),       // 78: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 79: roamfs.AddReferences
+	(*CaptureTree)(nil),      // 80: roamfs.CaptureTree
+	(*ChangeBatch)(nil),      // 81: roamfs.ChangeBatch
+	(*DetachChildren)(nil),   // 82: roamfs.DetachChildren
+	(*Lock)(nil),             // 83: roamfs.Lock
+	(*Extent)(nil),           // 84: roamfs.Extent
+	(*TransactionID)(nil),    // 85: roamfs.TransactionID
+	(*ParentLink)(nil),       // 86: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	4,   // 0: roamfs.Message.from:type_name -> roamfs.Address
@@ -6142,113 +6201,115 @@ var file_message_proto_depIdxs = []int32{
 	60,  // 11: roamfs.Message.load:type_name -> roamfs.Load
 	61,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
 	11,  // 13: roamfs.Message.read_page:type_name -> roamfs.ReadPage
-	25,  // 14: roamfs.Message.node_heartbeat:type_name -> roamfs.NodeHeartbeat
-	27,  // 15: roamfs.Message.node_renewal:type_name -> roamfs.NodeRenewal
-	31,  // 16: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	33,  // 17: roamfs.Message.probe:type_name -> roamfs.Probe
-	42,  // 18: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	45,  // 19: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	62,  // 20: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	46,  // 21: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	47,  // 22: roamfs.Message.stage:type_name -> roamfs.Stage
-	51,  // 23: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	54,  // 24: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	55,  // 25: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	56,  // 26: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
-	57,  // 27: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	63,  // 28: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	64,  // 29: roamfs.Message.push:type_name -> roamfs.Push
-	34,  // 30: roamfs.Message.find_references:type_name -> roamfs.FindReferences
-	19,  // 31: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	48,  // 32: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
-	50,  // 33: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
-	41,  // 34: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
-	65,  // 35: roamfs.Message.recover:type_name -> roamfs.Recover
-	1,   // 36: roamfs.Reply.code:type_name -> roamfs.Code
-	59,  // 37: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	10,  // 38: roamfs.Reply.grants:type_name -> roamfs.Grant
-	29,  // 39: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	3,   // 40: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	59,  // 41: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	58,  // 42: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	66,  // 43: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
-	61,  // 44: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
-	8,   // 45: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	7,   // 46: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	67,  // 47: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	68,  // 48: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	69,  // 49: roamfs.Reply.entries:type_name -> roamfs.Entry
-	10,  // 50: roamfs.Reply.descendants:type_name -> roamfs.Grant
-	38,  // 51: roamfs.Reply.takeover:type_name -> roamfs.TakeoverResult
-	62,  // 52: roamfs.Reply.resolve:type_name -> roamfs.Resolve
-	70,  // 53: roamfs.Grant.inode:type_name -> roamfs.Inode
-	69,  // 54: roamfs.Grant.entries:type_name -> roamfs.Entry
-	71,  // 55: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
-	40,  // 56: roamfs.Grant.move_order:type_name -> roamfs.MoveOrder
-	14,  // 57: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	23,  // 58: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
-	13,  // 59: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	23,  // 60: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
-	23,  // 61: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
-	17,  // 62: roamfs.Mutation.create:type_name -> roamfs.Create
-	20,  // 63: roamfs.Mutation.link:type_name -> roamfs.Link
-	21,  // 64: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	22,  // 65: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	72,  // 66: roamfs.Mutation.update:type_name -> roamfs.Operation
-	18,  // 67: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	15,  // 68: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
-	16,  // 69: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
-	16,  // 70: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
-	73,  // 71: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	74,  // 72: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	70,  // 73: roamfs.Create.template:type_name -> roamfs.Inode
-	75,  // 74: roamfs.Publish.seal:type_name -> roamfs.Seal
-	14,  // 75: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	70,  // 76: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	76,  // 77: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	77,  // 78: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	78,  // 79: roamfs.TreeRequest.capture:type_name -> roamfs.CaptureTree
-	79,  // 80: roamfs.TreeRequest.change_batch:type_name -> roamfs.ChangeBatch
-	80,  // 81: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	69,  // 82: roamfs.Link.entry:type_name -> roamfs.Entry
-	69,  // 83: roamfs.Remove.entry:type_name -> roamfs.Entry
-	69,  // 84: roamfs.Rename.source:type_name -> roamfs.Entry
-	69,  // 85: roamfs.Rename.target:type_name -> roamfs.Entry
-	28,  // 86: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	26,  // 87: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
-	28,  // 88: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
-	30,  // 89: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	23,  // 90: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 91: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 92: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	81,  // 93: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	72,  // 94: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	81,  // 95: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	2,   // 96: roamfs.Inspect.descent:type_name -> roamfs.Descent
-	37,  // 97: roamfs.Move.takeover:type_name -> roamfs.Takeover
-	39,  // 98: roamfs.TakeoverResult.accepted:type_name -> roamfs.FragmentCost
-	39,  // 99: roamfs.TakeoverResult.deferred:type_name -> roamfs.FragmentCost
-	43,  // 100: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	82,  // 101: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	14,  // 102: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	13,  // 103: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	83,  // 104: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	44,  // 105: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	72,  // 106: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	23,  // 107: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	83,  // 108: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	43,  // 109: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	49,  // 110: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
-	50,  // 111: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
-	69,  // 112: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
-	53,  // 113: roamfs.Transfer.rows:type_name -> roamfs.Row
-	84,  // 114: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	69,  // 115: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	116, // [116:116] is the sub-list for method output_type
-	116, // [116:116] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	62,  // 14: roamfs.Message.trash:type_name -> roamfs.TrashRequest
+	25,  // 15: roamfs.Message.node_heartbeat:type_name -> roamfs.NodeHeartbeat
+	27,  // 16: roamfs.Message.node_renewal:type_name -> roamfs.NodeRenewal
+	31,  // 17: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	33,  // 18: roamfs.Message.probe:type_name -> roamfs.Probe
+	42,  // 19: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	45,  // 20: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	63,  // 21: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	46,  // 22: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	47,  // 23: roamfs.Message.stage:type_name -> roamfs.Stage
+	51,  // 24: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	54,  // 25: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	55,  // 26: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	56,  // 27: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
+	57,  // 28: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	64,  // 29: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	65,  // 30: roamfs.Message.push:type_name -> roamfs.Push
+	34,  // 31: roamfs.Message.find_references:type_name -> roamfs.FindReferences
+	19,  // 32: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
+	48,  // 33: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
+	50,  // 34: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
+	41,  // 35: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
+	66,  // 36: roamfs.Message.recover:type_name -> roamfs.Recover
+	1,   // 37: roamfs.Reply.code:type_name -> roamfs.Code
+	59,  // 38: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	10,  // 39: roamfs.Reply.grants:type_name -> roamfs.Grant
+	29,  // 40: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	3,   // 41: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	59,  // 42: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	58,  // 43: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	67,  // 44: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	61,  // 45: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	8,   // 46: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	7,   // 47: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	68,  // 48: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	69,  // 49: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	70,  // 50: roamfs.Reply.entries:type_name -> roamfs.Entry
+	10,  // 51: roamfs.Reply.descendants:type_name -> roamfs.Grant
+	38,  // 52: roamfs.Reply.takeover:type_name -> roamfs.TakeoverResult
+	63,  // 53: roamfs.Reply.resolve:type_name -> roamfs.Resolve
+	71,  // 54: roamfs.Reply.trash:type_name -> roamfs.TrashReply
+	72,  // 55: roamfs.Grant.inode:type_name -> roamfs.Inode
+	70,  // 56: roamfs.Grant.entries:type_name -> roamfs.Entry
+	73,  // 57: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
+	40,  // 58: roamfs.Grant.move_order:type_name -> roamfs.MoveOrder
+	14,  // 59: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	23,  // 60: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
+	13,  // 61: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	23,  // 62: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
+	23,  // 63: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
+	17,  // 64: roamfs.Mutation.create:type_name -> roamfs.Create
+	20,  // 65: roamfs.Mutation.link:type_name -> roamfs.Link
+	21,  // 66: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	22,  // 67: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	74,  // 68: roamfs.Mutation.update:type_name -> roamfs.Operation
+	18,  // 69: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	15,  // 70: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
+	16,  // 71: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
+	16,  // 72: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
+	75,  // 73: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	76,  // 74: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	72,  // 75: roamfs.Create.template:type_name -> roamfs.Inode
+	77,  // 76: roamfs.Publish.seal:type_name -> roamfs.Seal
+	14,  // 77: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	72,  // 78: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	78,  // 79: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	79,  // 80: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	80,  // 81: roamfs.TreeRequest.capture:type_name -> roamfs.CaptureTree
+	81,  // 82: roamfs.TreeRequest.change_batch:type_name -> roamfs.ChangeBatch
+	82,  // 83: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	70,  // 84: roamfs.Link.entry:type_name -> roamfs.Entry
+	70,  // 85: roamfs.Remove.entry:type_name -> roamfs.Entry
+	70,  // 86: roamfs.Rename.source:type_name -> roamfs.Entry
+	70,  // 87: roamfs.Rename.target:type_name -> roamfs.Entry
+	28,  // 88: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	26,  // 89: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
+	28,  // 90: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
+	30,  // 91: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	23,  // 92: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 93: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 94: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	83,  // 95: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	74,  // 96: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	83,  // 97: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	2,   // 98: roamfs.Inspect.descent:type_name -> roamfs.Descent
+	37,  // 99: roamfs.Move.takeover:type_name -> roamfs.Takeover
+	39,  // 100: roamfs.TakeoverResult.accepted:type_name -> roamfs.FragmentCost
+	39,  // 101: roamfs.TakeoverResult.deferred:type_name -> roamfs.FragmentCost
+	43,  // 102: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	84,  // 103: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	14,  // 104: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	13,  // 105: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	85,  // 106: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	44,  // 107: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	74,  // 108: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	23,  // 109: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	85,  // 110: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	43,  // 111: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	49,  // 112: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
+	50,  // 113: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
+	70,  // 114: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
+	53,  // 115: roamfs.Transfer.rows:type_name -> roamfs.Row
+	86,  // 116: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	70,  // 117: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	118, // [118:118] is the sub-list for method output_type
+	118, // [118:118] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -6261,6 +6322,7 @@ func file_message_proto_init() {
 	file_recovery_proto_init()
 	file_seal_proto_init()
 	file_transaction_proto_init()
+	file_trash_proto_init()
 	file_message_proto_msgTypes[1].OneofWrappers = []any{
 		(*Message_Reply)(nil),
 		(*Message_Read)(nil),
@@ -6272,6 +6334,7 @@ func file_message_proto_init() {
 		(*Message_Load)(nil),
 		(*Message_WorkingSet)(nil),
 		(*Message_ReadPage)(nil),
+		(*Message_Trash)(nil),
 		(*Message_NodeHeartbeat)(nil),
 		(*Message_NodeRenewal)(nil),
 		(*Message_FencedMount)(nil),

@@ -229,7 +229,9 @@ type Reference struct {
 	Extent *Extent `protobuf:"bytes,1,opt,name=extent,proto3" json:"extent,omitempty"`
 	Holder uint64  `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	// serial is the log index that last added the reference.
-	Serial        uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	Serial uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	// fence, if not 0, is a write lease on the holder under which its writer may still commit the extent.
+	Fence         uint64 `protobuf:"varint,250,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +283,13 @@ func (x *Reference) GetHolder() uint64 {
 func (x *Reference) GetSerial() uint64 {
 	if x != nil {
 		return x.Serial
+	}
+	return 0
+}
+
+func (x *Reference) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
 	}
 	return 0
 }
@@ -1103,11 +1112,12 @@ const file_seal_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x124\n" +
 	"\x0epacked_content\x18\x04 \x01(\v2\r.roamfs.SliceR\rpackedContent\x12\x16\n" +
 	"\x06source\x18\x05 \x01(\x06R\x06source\x12.\n" +
-	"\x13source_data_version\x18\x06 \x01(\x04R\x11sourceDataVersion\"c\n" +
+	"\x13source_data_version\x18\x06 \x01(\x04R\x11sourceDataVersion\"z\n" +
 	"\tReference\x12&\n" +
 	"\x06extent\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\x04R\x06serial\"R\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x15\n" +
+	"\x05fence\x18\xfa\x01 \x01(\x04R\x05fence\"R\n" +
 	"\n" +
 	"FreezeTree\x12\x14\n" +
 	"\x05draft\x18\x01 \x01(\x06R\x05draft\x12.\n" +

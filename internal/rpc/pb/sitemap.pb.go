@@ -1470,6 +1470,8 @@ type Capacity struct {
 	// and inline content, which the state database stores and total_bytes therefore lacks.
 	FragmentCount uint64 `protobuf:"varint,100,opt,name=fragment_count,json=fragmentCount,proto3" json:"fragment_count,omitempty"`
 	FragmentBytes uint64 `protobuf:"varint,101,opt,name=fragment_bytes,json=fragmentBytes,proto3" json:"fragment_bytes,omitempty"`
+	// trash_bytes is the file data in the trash of the shards that the node leads. The site frees it on demand.
+	TrashBytes    uint64 `protobuf:"varint,250,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1528,6 +1530,13 @@ func (x *Capacity) GetFragmentCount() uint64 {
 func (x *Capacity) GetFragmentBytes() uint64 {
 	if x != nil {
 		return x.FragmentBytes
+	}
+	return 0
+}
+
+func (x *Capacity) GetTrashBytes() uint64 {
+	if x != nil {
+		return x.TrashBytes
 	}
 	return 0
 }
@@ -1718,13 +1727,15 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x0flearner_version\x18\x02 \x01(\x04R\x0elearnerVersion\x12\"\n" +
 	"\ris_extent_set\x18\x03 \x01(\bR\visExtentSet\x12)\n" +
 	"\x10uncopied_version\x18\x04 \x01(\x04R\x0funcopiedVersion\x12&\n" +
-	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\"\xa2\x01\n" +
+	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\"\xc4\x01\n" +
 	"\bCapacity\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12%\n" +
 	"\x0efragment_count\x18d \x01(\x04R\rfragmentCount\x12%\n" +
-	"\x0efragment_bytes\x18e \x01(\x04R\rfragmentBytes\"6\n" +
+	"\x0efragment_bytes\x18e \x01(\x04R\rfragmentBytes\x12 \n" +
+	"\vtrash_bytes\x18\xfa\x01 \x01(\x04R\n" +
+	"trashBytes\"6\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +

@@ -427,6 +427,7 @@ func (m *Capacity) CloneVT() *Capacity {
 	r.AvailableBytes = m.AvailableBytes
 	r.FragmentCount = m.FragmentCount
 	r.FragmentBytes = m.FragmentBytes
+	r.TrashBytes = m.TrashBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1696,6 +1697,13 @@ func (m *Capacity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrashBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashBytes))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.FragmentBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FragmentBytes))
 		i--
@@ -2279,6 +2287,9 @@ func (m *Capacity) SizeVT() (n int) {
 	}
 	if m.FragmentBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FragmentBytes))
+	}
+	if m.TrashBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5403,6 +5414,25 @@ func (m *Capacity) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FragmentBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashBytes", wireType)
+			}
+			m.TrashBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8661,6 +8691,25 @@ func (m *Capacity) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FragmentBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashBytes", wireType)
+			}
+			m.TrashBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

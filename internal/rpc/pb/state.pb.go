@@ -57,6 +57,7 @@ type Command struct {
 	//	*Command_DropLoanBackups
 	//	*Command_SetMoveOrders
 	//	*Command_ApplyChanges
+	//	*Command_DiscardTrash
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -347,6 +348,15 @@ func (x *Command) GetApplyChanges() *ApplyChanges {
 	return nil
 }
 
+func (x *Command) GetDiscardTrash() *DiscardTrash {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DiscardTrash); ok {
+			return x.DiscardTrash
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -456,6 +466,10 @@ type Command_ApplyChanges struct {
 	ApplyChanges *ApplyChanges `protobuf:"bytes,123,opt,name=apply_changes,json=applyChanges,proto3,oneof"`
 }
 
+type Command_DiscardTrash struct {
+	DiscardTrash *DiscardTrash `protobuf:"bytes,250,opt,name=discard_trash,json=discardTrash,proto3,oneof"`
+}
+
 func (*Command_CreateRoot) isCommand_Kind() {}
 
 func (*Command_Execute) isCommand_Kind() {}
@@ -507,6 +521,8 @@ func (*Command_DropLoanBackups) isCommand_Kind() {}
 func (*Command_SetMoveOrders) isCommand_Kind() {}
 
 func (*Command_ApplyChanges) isCommand_Kind() {}
+
+func (*Command_DiscardTrash) isCommand_Kind() {}
 
 // DropLoanBackups deletes the rows that a lender has kept of each loan, unless it has lent the fragment again.
 type DropLoanBackups struct {
@@ -609,12 +625,14 @@ func (x *SetMoveOrders) GetOrder() *MoveOrder {
 
 // ApplyChanges has the changes of a ChangeBatch whose leases have ended.
 type ApplyChanges struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Credentials   *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
-	TimeNs        int64                  `protobuf:"fixed64,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	Changes       []*BatchedChange       `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Credentials *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	TimeNs      int64                  `protobuf:"fixed64,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	Changes     []*BatchedChange       `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// trash_retention_ns is that of an Origin.
+	TrashRetentionNs int64 `protobuf:"varint,250,opt,name=trash_retention_ns,json=trashRetentionNs,proto3" json:"trash_retention_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ApplyChanges) Reset() {
@@ -666,6 +684,13 @@ func (x *ApplyChanges) GetChanges() []*BatchedChange {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *ApplyChanges) GetTrashRetentionNs() int64 {
+	if x != nil {
+		return x.TrashRetentionNs
+	}
+	return 0
 }
 
 type CreateDraft struct {
@@ -2146,7 +2171,7 @@ var File_state_proto protoreflect.FileDescriptor
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\x1a\x11transaction.proto\"\xf0\f\n" +
+	"seal.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"\xae\r\n" +
 	"\aCommand\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x121\n" +
 	"\x14writer_latest_format\x18\xc9\x01 \x01(\rR\x12writerLatestFormat\x125\n" +
@@ -2179,17 +2204,19 @@ const file_state_proto_rawDesc = "" +
 	"\x12discard_entry_copy\x18y \x01(\v2\x11.roamfs.EntryCopyH\x00R\x10discardEntryCopy\x12E\n" +
 	"\x11drop_loan_backups\x187 \x01(\v2\x17.roamfs.DropLoanBackupsH\x00R\x0fdropLoanBackups\x12?\n" +
 	"\x0fset_move_orders\x18z \x01(\v2\x15.roamfs.SetMoveOrdersH\x00R\rsetMoveOrders\x12;\n" +
-	"\rapply_changes\x18{ \x01(\v2\x14.roamfs.ApplyChangesH\x00R\fapplyChangesB\x06\n" +
+	"\rapply_changes\x18{ \x01(\v2\x14.roamfs.ApplyChangesH\x00R\fapplyChanges\x12<\n" +
+	"\rdiscard_trash\x18\xfa\x01 \x01(\v2\x14.roamfs.DiscardTrashH\x00R\fdiscardTrashB\x06\n" +
 	"\x04kind\"8\n" +
 	"\x0fDropLoanBackups\x12%\n" +
 	"\x05loans\x18\x01 \x03(\v2\x0f.roamfs.PointerR\x05loans\"V\n" +
 	"\rSetMoveOrders\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12'\n" +
-	"\x05order\x18\x02 \x01(\v2\x11.roamfs.MoveOrderR\x05order\"\x8f\x01\n" +
+	"\x05order\x18\x02 \x01(\v2\x11.roamfs.MoveOrderR\x05order\"\xbe\x01\n" +
 	"\fApplyChanges\x125\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12/\n" +
-	"\achanges\x18\x03 \x03(\v2\x15.roamfs.BatchedChangeR\achanges\"\xa2\x01\n" +
+	"\achanges\x18\x03 \x03(\v2\x15.roamfs.BatchedChangeR\achanges\x12-\n" +
+	"\x12trash_retention_ns\x18\xfa\x01 \x01(\x03R\x10trashRetentionNs\"\xa2\x01\n" +
 	"\vCreateDraft\x12&\n" +
 	"\x06origin\x18\x01 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12)\n" +
@@ -2353,21 +2380,22 @@ var file_state_proto_goTypes = []any{
 	(*Recover)(nil),              // 33: roamfs.Recover
 	(*EntryBatch)(nil),           // 34: roamfs.EntryBatch
 	(*EntryCopy)(nil),            // 35: roamfs.EntryCopy
-	(*Pointer)(nil),              // 36: roamfs.Pointer
-	(*MoveOrder)(nil),            // 37: roamfs.MoveOrder
-	(*Credentials)(nil),          // 38: roamfs.Credentials
-	(*BatchedChange)(nil),        // 39: roamfs.BatchedChange
-	(*Origin)(nil),               // 40: roamfs.Origin
-	(*FreezeTree)(nil),           // 41: roamfs.FreezeTree
-	(*Reference)(nil),            // 42: roamfs.Reference
-	(*Operation)(nil),            // 43: roamfs.Operation
-	(*Decision)(nil),             // 44: roamfs.Decision
-	(*Slice)(nil),                // 45: roamfs.Slice
-	(*Abandoned)(nil),            // 46: roamfs.Abandoned
-	(Code)(0),                    // 47: roamfs.Code
-	(*Extent)(nil),               // 48: roamfs.Extent
-	(*Entry)(nil),                // 49: roamfs.Entry
-	(*Deliver)(nil),              // 50: roamfs.Deliver
+	(*DiscardTrash)(nil),         // 36: roamfs.DiscardTrash
+	(*Pointer)(nil),              // 37: roamfs.Pointer
+	(*MoveOrder)(nil),            // 38: roamfs.MoveOrder
+	(*Credentials)(nil),          // 39: roamfs.Credentials
+	(*BatchedChange)(nil),        // 40: roamfs.BatchedChange
+	(*Origin)(nil),               // 41: roamfs.Origin
+	(*FreezeTree)(nil),           // 42: roamfs.FreezeTree
+	(*Reference)(nil),            // 43: roamfs.Reference
+	(*Operation)(nil),            // 44: roamfs.Operation
+	(*Decision)(nil),             // 45: roamfs.Decision
+	(*Slice)(nil),                // 46: roamfs.Slice
+	(*Abandoned)(nil),            // 47: roamfs.Abandoned
+	(Code)(0),                    // 48: roamfs.Code
+	(*Extent)(nil),               // 49: roamfs.Extent
+	(*Entry)(nil),                // 50: roamfs.Entry
+	(*Deliver)(nil),              // 51: roamfs.Deliver
 }
 var file_state_proto_depIdxs = []int32{
 	10, // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
@@ -2396,41 +2424,42 @@ var file_state_proto_depIdxs = []int32{
 	1,  // 23: roamfs.Command.drop_loan_backups:type_name -> roamfs.DropLoanBackups
 	2,  // 24: roamfs.Command.set_move_orders:type_name -> roamfs.SetMoveOrders
 	3,  // 25: roamfs.Command.apply_changes:type_name -> roamfs.ApplyChanges
-	36, // 26: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
-	37, // 27: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
-	38, // 28: roamfs.ApplyChanges.credentials:type_name -> roamfs.Credentials
-	39, // 29: roamfs.ApplyChanges.changes:type_name -> roamfs.BatchedChange
-	40, // 30: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	30, // 31: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	41, // 32: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	38, // 33: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	42, // 34: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	42, // 35: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	42, // 36: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	40, // 37: roamfs.Execute.origin:type_name -> roamfs.Origin
-	43, // 38: roamfs.Execute.operations:type_name -> roamfs.Operation
-	44, // 39: roamfs.Execute.decision:type_name -> roamfs.Decision
-	16, // 40: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	45, // 41: roamfs.SlicePage.slices:type_name -> roamfs.Slice
-	27, // 42: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	13, // 43: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	16, // 44: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	46, // 45: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	47, // 46: roamfs.Outcome.code:type_name -> roamfs.Code
-	18, // 47: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	48, // 48: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	19, // 49: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
-	49, // 50: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
-	50, // 51: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	36, // 52: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	25, // 53: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
-	30, // 54: roamfs.Pin.inode:type_name -> roamfs.Inode
-	30, // 55: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	36, // 26: roamfs.Command.discard_trash:type_name -> roamfs.DiscardTrash
+	37, // 27: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
+	38, // 28: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
+	39, // 29: roamfs.ApplyChanges.credentials:type_name -> roamfs.Credentials
+	40, // 30: roamfs.ApplyChanges.changes:type_name -> roamfs.BatchedChange
+	41, // 31: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	30, // 32: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	42, // 33: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	39, // 34: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	43, // 35: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	43, // 36: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	43, // 37: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	41, // 38: roamfs.Execute.origin:type_name -> roamfs.Origin
+	44, // 39: roamfs.Execute.operations:type_name -> roamfs.Operation
+	45, // 40: roamfs.Execute.decision:type_name -> roamfs.Decision
+	16, // 41: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	46, // 42: roamfs.SlicePage.slices:type_name -> roamfs.Slice
+	27, // 43: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	13, // 44: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	16, // 45: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	47, // 46: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	48, // 47: roamfs.Outcome.code:type_name -> roamfs.Code
+	18, // 48: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	49, // 49: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	19, // 50: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
+	50, // 51: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
+	51, // 52: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	37, // 53: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	25, // 54: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
+	30, // 55: roamfs.Pin.inode:type_name -> roamfs.Inode
+	30, // 56: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2444,6 +2473,7 @@ func file_state_proto_init() {
 	file_recovery_proto_init()
 	file_seal_proto_init()
 	file_transaction_proto_init()
+	file_trash_proto_init()
 	file_state_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_CreateRoot)(nil),
 		(*Command_Execute)(nil),
@@ -2471,6 +2501,7 @@ func file_state_proto_init() {
 		(*Command_DropLoanBackups)(nil),
 		(*Command_SetMoveOrders)(nil),
 		(*Command_ApplyChanges)(nil),
+		(*Command_DiscardTrash)(nil),
 	}
 	file_state_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}

@@ -151,7 +151,7 @@ func (service *Service) handlePut(put *pb.ExtentPut, request *pb.ExtentRequest) 
 // storeReplica makes a verified whole extent durable on this node.
 func (service *Service) storeReplica(put *pb.ExtentPut, run block.Run) error {
 	claim := put.Claim
-	release, err := service.space.reserveReplica(int64(len(run.Data)), put.HeadroomPercent)
+	release, err := service.reserveAtCostOfTrash(int64(len(run.Data)), put.HeadroomPercent)
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type hintBatch struct {
 	claims       []*pb.ExtentClaim
 	dueTime      time.Time
 	attemptCount int
+	// isTakenEarly states that takeNewClaims has returned the claims.
+	isTakenEarly bool
 }
 
 // SuggestAudit hints that site probably no longer needs claims, which the caller must not modify
@@ -116,7 +118,7 @@ func (service *Service) queueAudit(claims []*pb.ExtentClaim, attemptCount int) {
 	hints.mutex.Lock()
 	defer hints.mutex.Unlock()
 	for batch := range slices.Chunk(claims[:min(len(claims), maxHintCount-hints.incomingCount)], auditBatchLength) {
-		hints.incoming = append(hints.incoming, hintBatch{batch, time.Now().Add(service.config.Intervals.AuditDelay), attemptCount})
+		hints.incoming = append(hints.incoming, hintBatch{batch, time.Now().Add(service.config.Intervals.AuditDelay), attemptCount, false})
 		hints.incomingCount += len(batch)
 	}
 }
@@ -131,6 +133,19 @@ func (hints *hintQueues) takeDueBatch() (batch hintBatch, isFound bool) {
 	hints.incoming = hints.incoming[1:]
 	hints.incomingCount -= len(batch.claims)
 	return batch, true
+}
+
+// takeNewClaims returns the claims that have had no audit, and that it has not returned before. They stay queued.
+func (hints *hintQueues) takeNewClaims() (claims []*pb.ExtentClaim) {
+	hints.mutex.Lock()
+	defer hints.mutex.Unlock()
+	for index := range hints.incoming {
+		if batch := &hints.incoming[index]; batch.attemptCount == 0 && !batch.isTakenEarly {
+			claims, batch.isTakenEarly = append(claims, batch.claims...), true
+		}
+	}
+	slices.Reverse(claims) // Those of the latest discard come first, in case the audits time out.
+	return claims
 }
 
 // auditHints audits the hints that are due. An audit may wait for a WAN round trip, so several overlap.

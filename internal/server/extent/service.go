@@ -48,6 +48,8 @@ type ServiceConfig struct {
 	LAN     extentclient.LAN
 	Gateway Gateway
 	Auditor Auditor
+	// Trash may be nil.
+	Trash Trash
 	// IsCaughtUp reports whether this node is a voter of the extent group that has kept its disk since it was
 	// founded or since CatchUp.
 	IsCaughtUp func(group uint32) bool
@@ -118,6 +120,7 @@ type Service struct {
 	saveBytes, moveBytes *linkWindow
 	repairBytes          *semaphore.Weighted
 
+	trash    trashState
 	restores singleflight.Group
 	drops    dropTracker
 	rebuilds rebuildScheduler
@@ -159,6 +162,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	service.startTask("drop of left extent groups", config.Intervals.AntiEntropy, service.dropLeftGroups)
 	service.startTask("sweep", config.Intervals.Sweep, service.sweepReplicas)
 	service.startTask("sweep for space", config.Intervals.Maintenance, service.sweepForSpace)
+	service.startTask("discard of trash", config.Intervals.Maintenance, service.discardTrashInAdvance)
 	service.startTask("scrub", config.Intervals.Scrub, service.scrubReplicas)
 	service.startTask("scrub of the extent index", config.Intervals.Scrub, service.store.ScrubIndex)
 	service.startTask("scrub of the cache index", config.Intervals.Scrub, service.cache.ScrubIndex)

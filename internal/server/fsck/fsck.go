@@ -144,6 +144,7 @@ func (audit *audit) scanCluster(ctx context.Context) (*Report, error) {
 	for shard := range shardCount {
 		group.Go(func() error {
 			if audit.scanShard(ctx, shard); audit.damage == nil {
+				audit.checkTrash(ctx, shard)
 				audit.compareReplicas(ctx, shard)
 			}
 			audit.mutex.Lock()

@@ -39,7 +39,7 @@ func (candidate extentSuspect) findDamage(current *reading) *finding {
 	})
 	if counts := current.replicas[id]; isReferenced && !isHealthy(counts) {
 		found := candidate.describeReplicas(counts, current.getSiteName(id.site))
-		if counts.Corrupt > 0 || counts.Durable+counts.Unknown == 0 {
+		if isCorrupt(counts) {
 			found.kind = corrupt
 		}
 		return found
@@ -53,6 +53,10 @@ func (candidate extentSuspect) describeReplicas(counts *pb.FsckReplicaCounts, si
 		subject: fmt.Sprintf("extent %x.%d of %s at %s", candidate.extent.Mount, candidate.extent.Sequence, fragment.Format(candidate.file), siteName),
 		detail:  fmt.Sprintf("has %d good, %d missing, %d corrupt and %d unreachable replicas", counts.Durable, counts.Missing, counts.Corrupt, counts.Unknown),
 	}
+}
+
+func isCorrupt(counts *pb.FsckReplicaCounts) bool {
+	return counts.Corrupt > 0 || counts.Durable+counts.Unknown == 0
 }
 
 func isHealthy(counts *pb.FsckReplicaCounts) bool {

@@ -28,6 +28,9 @@ func ReadPage(rows kv.Reader, read *pb.FsckRead) *pb.FsckPage {
 	if after := read.GetAfterReference(); after != nil {
 		return readReferences(view, after)
 	}
+	if read != nil && read.AfterTrash != nil {
+		return readTrash(view, read.GetAfterTrash())
+	}
 	if read != nil && read.AfterMove != nil {
 		moves, last := view.ListMoves(read.GetAfterMove(), movePageLength)
 		return &pb.FsckPage{Moves: moves, MoveSequence: last, HasMore: len(moves) == movePageLength}

@@ -46,7 +46,7 @@ func authorizeMessage(identity pki.Identity, message *pb.Message) error {
 		if mount := body.Read.GetMount(); mount != 0 && mount != from.Mount {
 			return fmt.Errorf("mount %x sent a read on behalf of mount %x", from.Mount, mount)
 		}
-	case *pb.Message_NodeHeartbeat:
+	case *pb.Message_NodeHeartbeat, *pb.Message_Trash: // The shard refuses the kinds that are for nodes.
 	case *pb.Message_Heartbeat, *pb.Message_RecallAck, *pb.Message_Inspect, *pb.Message_FindChildren, *pb.Message_Load, *pb.Message_ReadPage, *pb.Message_WorkingSet, *pb.Message_Move, *pb.Message_Reply:
 	default:
 		return fmt.Errorf("a mount may not send %T", body)

@@ -70,7 +70,7 @@ func getPriority(message *pb.Message) priority {
 			return priorityLiveness
 		}
 		return priorityControl
-	case *pb.Message_Read, *pb.Message_ReadPage, *pb.Message_Load, *pb.Message_Inspect, *pb.Message_AuditExtents, *pb.Message_FindChildren:
+	case *pb.Message_Read, *pb.Message_ReadPage, *pb.Message_Load, *pb.Message_Inspect, *pb.Message_AuditExtents, *pb.Message_FindChildren, *pb.Message_Trash:
 		return priorityRead
 	case *pb.Message_Mutation, *pb.Message_Move:
 		return priorityMutation

@@ -60,6 +60,7 @@ func (node *Node) getMoveCapacity() uint64 {
 
 // computeMoveCapacity returns the file data that the site of siteMap takes until one node has only its headroom left.
 // Each active node receives its share of the extent groups, with the learners promoted. getCapacity returns nil for a silent node.
+// The trash counts as free, because the nodes discard it for the extents of a move.
 func computeMoveCapacity(siteMap *pb.SiteMap, getCapacity func(node uint32) *pb.Capacity) uint64 {
 	groupCount, replicaCounts := 0, map[uint32]int{}
 	for _, set := range sitemap.ListExtentSets(siteMap) {
@@ -68,15 +69,15 @@ func computeMoveCapacity(siteMap *pb.SiteMap, getCapacity func(node uint32) *pb.
 			replicaCounts[voter]++
 		}
 	}
-	leastBytes := float64(fragment.MaxFileSize)
+	leastBytes, trashBytes := float64(fragment.MaxFileSize), 0.0
 	for _, member := range siteMap.Nodes {
 		capacity, replicaCount := getCapacity(member.Number), replicaCounts[member.Number]
-		if member.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE && capacity != nil && replicaCount > 0 {
+		if trashBytes += float64(capacity.GetTrashBytes()); member.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE && capacity != nil && replicaCount > 0 {
 			headroomBytes := capacity.TotalBytes / 100 * fragment.MoveHeadroomPercent
-			leastBytes = min(leastBytes, float64(max(capacity.AvailableBytes, headroomBytes)-headroomBytes)*float64(groupCount)/float64(replicaCount))
+			leastBytes = min(leastBytes, (float64(capacity.AvailableBytes)-float64(headroomBytes))*float64(groupCount)/float64(replicaCount))
 		}
 	}
-	return uint64(leastBytes)
+	return uint64(max(0, leastBytes+trashBytes))
 }
 
 // hasFreeSpace reports whether no voter of shard is full, or a majority is known to have space. A full voter

@@ -49,6 +49,7 @@ func (node *Node) getCapacity() *pb.Capacity {
 	status := node.extents.GetStatus()
 	capacity := &pb.Capacity{TotalBytes: uint64(status.CapacityBytes), AvailableBytes: uint64(max(0, status.AvailableBytes))}
 	capacity.FragmentCount, capacity.FragmentBytes = node.sumUsage()
+	capacity.TrashBytes = node.sumTrashBytes()
 	return capacity
 }
 
@@ -61,6 +62,7 @@ func (node *Node) getSiteCapacity() *pb.Capacity {
 		capacity := peers[member.Number].update.GetCapacity()
 		if capacity.GetTotalBytes() > 0 && member.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
 			totalBytes[member.Number], availableBytes[member.Number] = capacity.GetTotalBytes(), capacity.GetAvailableBytes()
+			total.TrashBytes += capacity.GetTrashBytes()
 			total.FragmentCount += capacity.GetFragmentCount()
 			total.FragmentBytes += capacity.GetFragmentBytes() / replicaCount
 		}

@@ -51,6 +51,8 @@ type Config struct {
 	ReplacementTimeout tomlfile.Duration `toml:"replacement_timeout"`
 	// ScrubPause is zero for the default. Read it with GetScrubPause.
 	ScrubPause tomlfile.Duration `toml:"scrub_pause"`
+	// TrashRetention is how long removed and replaced files can be restored. With zero there is no trash.
+	TrashRetention tomlfile.Duration `toml:"trash_retention"`
 	// Placement is PlacementOnAccess, or PlacementByDemand or empty for the default.
 	Placement string `toml:"placement"`
 	// RevokedSerials are the hexadecimal serial numbers of the certificates that are refused.

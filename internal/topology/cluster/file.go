@@ -89,6 +89,9 @@ func (c *Config) Format() []byte {
 		serials[index] = strconv.Quote(serial)
 	}
 	fmt.Fprintf(&content, headerFormat, FormatVersion, c.Name, c.ShardCount, c.GetReplacementTimeout(), c.GetScrubPause(), strings.Join(serials, ", "))
+	if c.TrashRetention.Duration != 0 {
+		fmt.Fprintf(&content, "\n# How long \"roamfs trash restore\" can bring back a removed, replaced or truncated file. \"0s\" turns the trash off.\ntrash_retention = %q\n", c.TrashRetention.Duration)
+	}
 	if c.Generation != "" {
 		fmt.Fprintf(&content, "\n# Written by the last restore. Processes and data directories with another value are refused.\ngeneration = %q\n", c.Generation)
 	}

@@ -28,6 +28,7 @@ func (c *Config) Validate() error {
 		CheckRange("shard_count", c.ShardCount, fragment.MaxShardCount),
 		CheckDuration("replacement_timeout", c.ReplacementTimeout),
 		CheckDuration("scrub_pause", c.ScrubPause),
+		CheckTrashRetention("trash_retention", c.TrashRetention),
 		CheckPlacement(c.Placement),
 	)
 	if err != nil {
@@ -91,6 +92,15 @@ func CheckDuration(field string, value tomlfile.Duration) error {
 		return tomlfile.NewFieldError(field, "must be at least 1s, not %s", value)
 	}
 	return nil
+}
+
+// CheckTrashRetention is CheckDuration with an upper limit, below which no expiry time overflows.
+func CheckTrashRetention(field string, value tomlfile.Duration) error {
+	const maxRetention = 10 * 365 * 24 * time.Hour
+	if value.Duration > maxRetention {
+		return tomlfile.NewFieldError(field, "must be at most %s, not %s", maxRetention, value)
+	}
+	return CheckDuration(field, value)
 }
 
 func checkSite(field string, site Site, used usedValues) error {

@@ -1,0 +1,365 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/protocol/sealedtree"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// maxRestoreTaskCount bounds the names that one restore creates at once.
+const maxRestoreTaskCount = 256
+
+// TrashRestore describes a call of RestoreTrash.
+type TrashRestore struct {
+	Source TrashPath
+	// EntryID, if not empty, is a result of FormatTrashID. The default is the newest entry of Source.
+	EntryID string
+	// Target must not exist. The caller may create it. Its Directory is 0 to restore into Source, a live directory, which needs Since.
+	Target Name
+	// Since, if not 0, selects the entries of a tree that were removed that recently, instead of those of the process that removed its top.
+	Since time.Duration
+	// Report is Subtree.Report.
+	Report func(Progress)
+}
+
+// TrashRestoreResult counts entries below the restored one too.
+type TrashRestoreResult struct {
+	// EntryID is empty after a restore into a live directory.
+	EntryID                  string
+	RestoredCount, ByteCount uint64
+	// UnselectedCount counts the other names that were removed from the tree, and ForbiddenCount those that the caller could not have read or may not create.
+	UnselectedCount, ForbiddenCount uint64
+}
+
+// trashRestorer creates new fragments with the content of trash entries. They share their extents, and the entries stay.
+type trashRestorer struct {
+	*trashSearch
+	request TrashRestore
+	// writer has another mount ID, so the owners recall the leases of the calling mount like any other's.
+	writer *Volume
+	// remover selects the entries below a removed directory, unless request.Since does.
+	remover   uint64
+	minTimeNs int64
+	// children has the newest removal of each name, by directory.
+	children map[uint64]map[string]*pb.TrashEntry
+
+	// resultMutex guards result and files.
+	resultMutex sync.Mutex
+	result      TrashRestoreResult
+	// files has the function that restores the first name of each state of a file. Its other names become hard links.
+	files map[[2]uint64]func() (uint64, error)
+}
+
+// restoredName is an entry with the name that it gets.
+type restoredName struct {
+	entry *pb.TrashEntry
+	Name
+	// path is for errors. mayExist skips a name that exists or that the caller may not create.
+	path     string
+	mayExist bool
+	// created is set by the restore.
+	created uint64
+}
+
+// RestoreTrash brings back a trash entry that caller could have read, and for a directory its tree. It replaces nothing.
+// Each file appears whole. After a failure, the names that exist already stay.
+func (volume *Volume) RestoreTrash(ctx context.Context, caller *pb.Credentials, request TrashRestore) (TrashRestoreResult, error) {
+	search, err := volume.startTrashSearch(ctx, caller)
+	if err != nil {
+		return TrashRestoreResult{}, err
+	}
+	restorer := &trashRestorer{
+		trashSearch: search, request: request, minTimeNs: clock.GetWallTime().Add(-request.Since).UnixNano(),
+		children: map[uint64]map[string]*pb.TrashEntry{}, files: map[[2]uint64]func() (uint64, error){},
+	}
+	var names []*restoredName
+	if request.Target.Directory == 0 {
+		names, err = restorer.planMissingNames(ctx)
+	} else {
+		names, err = restorer.planEntry(ctx)
+	}
+	if err != nil {
+		return restorer.result, err
+	}
+	restorer.writer = volume.newCommandVolume()
+	defer restorer.writer.Close(volume.background) //nolint:errcheck // It has buffered nothing.
+	err = restorer.restoreLevels(ctx, names)
+	return restorer.result, err
+}
+
+// planEntry selects the entry of request.Source, and loads its tree.
+func (restorer *trashRestorer) planEntry(ctx context.Context) ([]*restoredName, error) {
+	request := restorer.request
+	entries, err := restorer.findEntries(ctx, request.Source)
+	if err != nil {
+		return nil, err
+	}
+	entries = slices.DeleteFunc(entries, func(entry *pb.TrashEntry) bool {
+		return request.EntryID != "" && FormatTrashID(entry) != request.EntryID
+	})
+	switch {
+	case restorer.refusal != nil && (request.EntryID == "" || len(entries) == 0):
+		return nil, fmt.Errorf("the entry may be where no answer comes from: %w", restorer.refusal)
+	case len(entries) == 0 && request.EntryID != "":
+		return nil, fmt.Errorf("the trash has no entry %q for it: %w", request.EntryID, syscall.ENOENT)
+	case len(entries) == 0:
+		return nil, fmt.Errorf("the trash has no entry for it: %w", syscall.ENOENT)
+	}
+	entry := entries[len(entries)-1]
+	if !restorer.couldRead(entry) {
+		return nil, fmt.Errorf("user %d could not have read it: %w", restorer.caller.GetUid(), syscall.EACCES)
+	}
+	restorer.remover, restorer.result.EntryID = entry.Remover, FormatTrashID(entry)
+	if fragment.IsDirectory(entry.Inode.Id) {
+		err = restorer.loadChildren(ctx, []uint64{entry.Inode.Id})
+	}
+	return []*restoredName{{entry: entry, Name: request.Target, path: request.Target.Name}}, err
+}
+
+// planMissingNames selects the entries of the live directories from request.Source on, and loads their trees.
+func (restorer *trashRestorer) planMissingNames(ctx context.Context) (names []*restoredName, err error) {
+	source := restorer.request.Source
+	directories, err := restorer.listLiveDirectories(ctx, source.Directories[len(source.Names)])
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(directories, func(_ uint64, directory trashDirectory) bool { return !directory.isListable })
+	if err := restorer.loadChildren(ctx, slices.Collect(maps.Keys(directories))); err != nil {
+		return nil, err
+	}
+	for id, directory := range directories {
+		names = append(names, restorer.listChildren(id, id, directory.path, true)...)
+	}
+	return names, nil
+}
+
+// loadChildren sets children for directories and for the selected directories below them.
+func (restorer *trashRestorer) loadChildren(ctx context.Context, directories []uint64) error {
+	for len(directories) > 0 {
+		entries, err := restorer.listEntries(ctx, directories, "")
+		if err != nil {
+			return err
+		}
+		if restorer.refusal != nil {
+			return fmt.Errorf("a part of the tree may be where no answer comes from: %w", restorer.refusal)
+		}
+		for _, id := range directories {
+			restorer.children[id] = map[string]*pb.TrashEntry{}
+		}
+		for _, entry := range entries {
+			if entry.Reason == pb.TrashReason_TRASH_REASON_REMOVED {
+				restorer.children[entry.Link.Directory][string(entry.Link.Name)] = entry
+			}
+		}
+		var next []uint64
+		for _, id := range directories {
+			next = append(next, restorer.selectChildren(restorer.children[id])...)
+		}
+		directories = next
+	}
+	return nil
+}
+
+// selectChildren deletes the entries that stay in the trash from children, and returns the directories among the others. What
+// another process has removed was no part of the tree: an old lock file or journal would do harm.
+func (restorer *trashRestorer) selectChildren(children map[string]*pb.TrashEntry) (directories []uint64) {
+	for name, entry := range children {
+		isSelected := entry.Remover == restorer.remover
+		if restorer.request.Since != 0 {
+			isSelected = entry.TimeNs >= restorer.minTimeNs
+		}
+		switch {
+		case !isSelected:
+			restorer.result.UnselectedCount++
+			delete(children, name)
+		case !restorer.couldRead(entry):
+			restorer.result.ForbiddenCount++
+			delete(children, name)
+		case fragment.IsDirectory(entry.Inode.Id):
+			directories = append(directories, entry.Inode.Id)
+		}
+	}
+	return directories
+}
+
+// listChildren returns the selected entries of the directory source, for the directory target.
+func (restorer *trashRestorer) listChildren(source, target uint64, directoryPath string, mayExist bool) (names []*restoredName) {
+	for name, entry := range restorer.children[source] {
+		names = append(names, &restoredName{entry: entry, Name: Name{target, name}, path: path.Join(directoryPath, name), mayExist: mayExist})
+	}
+	return names
+}
+
+// restoreLevels restores names and all below them, and then gives the directories among them their modes and times. It does
+// that after a failure too, so that what has been restored is usable.
+func (restorer *trashRestorer) restoreLevels(ctx context.Context, names []*restoredName) error {
+	if len(names) == 0 {
+		return nil
+	}
+	err := visitRestoredNames(ctx, names, restorer.restoreName)
+	var children []*restoredName
+	directories := slices.DeleteFunc(names, func(name *restoredName) bool { return !fragment.IsDirectory(name.created) })
+	for _, directory := range directories {
+		children = append(children, restorer.listChildren(directory.entry.Inode.Id, directory.created, directory.path, false)...)
+	}
+	if err == nil {
+		err = restorer.restoreLevels(ctx, children)
+	}
+	finishErr := visitRestoredNames(context.WithoutCancel(ctx), directories, func(ctx context.Context, name *restoredName) error {
+		return restorer.restoreAttributes(ctx, name.created, restorer.makeTemplate(name.entry.Inode))
+	})
+	return cmp.Or(err, finishErr)
+}
+
+func visitRestoredNames(ctx context.Context, names []*restoredName, visit func(context.Context, *restoredName) error) error {
+	group, failed := errgroup.WithContext(ctx)
+	group.SetLimit(maxRestoreTaskCount)
+	for index := 0; index < len(names) && failed.Err() == nil; index++ {
+		group.Go(func() error {
+			if err := visit(ctx, names[index]); err != nil {
+				return fmt.Errorf("restore %q: %w", names[index].path, err)
+			}
+			return nil
+		})
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+func (restorer *trashRestorer) restoreName(ctx context.Context, name *restoredName) (err error) {
+	if name.mayExist {
+		if existing, err := restorer.writer.Lookup(ctx, name.Directory, name.Name.Name); err != nil || existing.Attributes.ID != 0 {
+			return err
+		}
+	}
+	name.created, err = restorer.createOrLink(ctx, name)
+	restorer.resultMutex.Lock()
+	defer restorer.resultMutex.Unlock()
+	switch result := &restorer.result; {
+	case name.mayExist && errors.Is(err, syscall.EEXIST):
+	case name.mayExist && errors.Is(err, syscall.EACCES):
+		result.ForbiddenCount++
+	case err != nil:
+		return err
+	default:
+		result.RestoredCount, result.ByteCount = result.RestoredCount+1, result.ByteCount+name.entry.Inode.Size
+		if report := restorer.request.Report; report != nil {
+			report(Progress{DoneFragments: result.RestoredCount, TotalFragments: result.RestoredCount, DoneBytes: result.ByteCount, TotalBytes: result.ByteCount})
+		}
+	}
+	return nil
+}
+
+func (restorer *trashRestorer) createOrLink(ctx context.Context, name *restoredName) (uint64, error) {
+	key := [2]uint64{name.entry.Inode.Id, name.entry.Inode.DataVersion}
+	restorer.resultMutex.Lock()
+	createFirst, isLink := restorer.files[key]
+	if !isLink {
+		createFirst = sync.OnceValues(func() (uint64, error) { return restorer.createFragment(ctx, name) })
+		restorer.files[key] = createFirst
+	}
+	restorer.resultMutex.Unlock()
+	first, err := createFirst()
+	switch {
+	case !isLink:
+		return first, err
+	case err != nil: // That may have been the fault of the other name.
+		return restorer.createFragment(ctx, name)
+	}
+	_, err = restorer.writer.Link(ctx, restorer.caller, first, name.Directory, name.Name.Name)
+	return first, err
+}
+
+// makeTemplate returns the attributes that the caller could give a copy of inode, as "cp -p" does.
+func (restorer *trashRestorer) makeTemplate(inode *pb.Inode) *pb.Inode {
+	caller, template := restorer.caller, inode.CloneVT()
+	if !permission.HasCapability(caller, unix.CAP_CHOWN) {
+		if template.Uid = caller.Uid; !permission.IsMember(caller, template.Gid) {
+			template.Gid = caller.Gid
+		}
+	}
+	hasSameOwners := template.Uid == inode.Uid && template.Gid == inode.Gid
+	if !hasSameOwners && !fragment.IsDirectory(inode.Id) {
+		template.Mode &^= syscall.S_ISUID | syscall.S_ISGID
+	}
+	if !permission.HasCapability(caller, unix.CAP_SYS_ADMIN) {
+		template.Xattrs = slices.DeleteFunc(template.Xattrs, func(xattr *pb.Xattr) bool {
+			return strings.HasPrefix(string(xattr.Name), "security.") || strings.HasPrefix(string(xattr.Name), "trusted.")
+		})
+	}
+	return template
+}
+
+// createFragment gives a file with extents its name last, so that nobody sees it without them.
+func (restorer *trashRestorer) createFragment(ctx context.Context, name *restoredName) (uint64, error) {
+	entry, writer, caller := name.entry, restorer.writer, restorer.caller
+	template, fileType := restorer.makeTemplate(entry.Inode), entry.Inode.Mode&syscall.S_IFMT
+	if (fileType == syscall.S_IFCHR || fileType == syscall.S_IFBLK) && !permission.HasCapability(caller, unix.CAP_MKNOD) {
+		return 0, syscall.EPERM
+	}
+	content, err := restorer.readContent(ctx, entry)
+	if err != nil {
+		return 0, err
+	}
+	create := &pb.Create{Directory: name.Directory, Name: []byte(name.Name.Name), Mode: template.Mode, Rdev: template.Rdev, Template: template, InlineContent: content.InlineContent}
+	if fileType == syscall.S_IFDIR {
+		create.Mode |= syscall.S_IRWXU
+	}
+	if len(content.Slices) > 0 {
+		create.Name, create.IsUnnamed, create.AcquireWrite = nil, true, true
+	}
+	reply, err := writer.sendMutation(ctx, &pb.Mutation{Credentials: caller, Kind: &pb.Mutation_Create{Create: create}})
+	if err != nil || !create.IsUnnamed {
+		return reply.GetCreated(), err
+	}
+	file, cluster := reply.Created, &treeCluster{volume: writer, ctx: ctx}
+	writer.drafts.Store(file, nil)
+	defer writer.drafts.Delete(file)
+	if err := sealedtree.ShareExtents(cluster, content.Slices, file, firstFence); err != nil {
+		return 0, err
+	}
+	// A commit raises the change time to its modification time, which may be in the future.
+	change := &pb.ContentChange{Slices: content.Slices, Size: template.Size, MtimeNs: min(template.MtimeNs, entry.TimeNs)}
+	commit := newUpdate(caller, &pb.Operation{Fragment: file, Kind: &pb.Operation_CommitWrite{CommitWrite: &pb.CommitWrite{Fence: firstFence, Release: true, Change: change}}})
+	if _, err = writer.sendMutation(ctx, commit); err == nil && change.MtimeNs != template.MtimeNs {
+		err = restorer.restoreAttributes(ctx, file, template)
+	}
+	if err == nil {
+		_, err = writer.Link(ctx, caller, file, name.Directory, name.Name.Name)
+	}
+	return file, err
+}
+
+func (restorer *trashRestorer) readContent(ctx context.Context, entry *pb.TrashEntry) (*pb.TrashContent, error) {
+	if entry.Inode.Size == 0 {
+		return new(pb.TrashContent), nil
+	}
+	request := &pb.TrashRequest{Kind: &pb.TrashRequest_ReadContent{ReadContent: entry.Key.Number}}
+	reply, err := restorer.volume.callTrash(ctx, trashShard{entry.Key.Site, fragment.GetShard(entry.Inode.Id)}, request)
+	if errors.Is(err, syscall.ENOENT) {
+		err = fmt.Errorf("its entry has just been discarded: %w", err)
+	}
+	return reply.GetContent(), err
+}
+
+func (restorer *trashRestorer) restoreAttributes(ctx context.Context, id uint64, template *pb.Inode) error {
+	change := &pb.SetAttributes{Mode: &template.Mode, AtimeNs: &template.AtimeNs, MtimeNs: &template.MtimeNs}
+	_, err := restorer.writer.sendMutation(ctx, newUpdate(restorer.caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_SetAttributes{SetAttributes: change}}))
+	return err
+}

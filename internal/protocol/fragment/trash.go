@@ -1,0 +1,11 @@
+package fragment
+
+import "github.com/guhl-pictures/roamfs/internal/rpc/pb"
+
+// trashRowBytes is about the size of the rows of an entry without content.
+const trashRowBytes = 256
+
+// GetTrashEntryBytes returns the most space that the discard of entry frees at its site, before replication.
+func GetTrashEntryBytes(entry *pb.TrashEntry) uint64 {
+	return trashRowBytes + entry.ExtentBytes + uint64(entry.Inode.GetInlineLength())
+}

@@ -1,0 +1,289 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/task"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	trashExpiryInterval = 2 * time.Second
+	// An orphan that outlasts maxOrphanDeletionTime is open, or waits for a silent mount or site.
+	maxOrphanDeletionTime = fragment.OrphanTimeout + 2*orphanScanInterval + referenceQueryInterval
+	// These bound one reply, and so the time for which other requests wait.
+	maxListedTrashDirectories = 1024
+	maxListedTrashBytes       = 128 << 10
+	maxOldestTrashCount       = 1024
+	// maxDiscardedBytes is the file data at which one command takes no further entry. It costs a row for each extent.
+	maxDiscardedBytes = 16 << 30
+)
+
+// trashManager lists and discards the shard's trash, and keeps its extents. state/trash.go has the invariants.
+type trashManager struct {
+	*termContext
+	peers    *peerSet
+	rpc      *rpcClient
+	resolver *intentResolver
+
+	expiryLock task.Mutex
+	// The entries up to observedNumber existed at observedAt.
+	observedNumber uint64
+	observedAt     clock.Instant
+}
+
+func (term *termContext) getTrashRetentionNs() int64 {
+	if term.config.GetTrashRetention == nil {
+		return 0
+	}
+	return int64(term.config.GetTrashRetention())
+}
+
+func (trash *trashManager) serveTrashRequest(message *pb.Message, request *pb.TrashRequest) *pb.Reply {
+	switch request.GetKind().(type) {
+	case *pb.TrashRequest_ListOldest, *pb.TrashRequest_DiscardThrough:
+		if message.From.Node == 0 {
+			return makeErrno(syscall.EPERM)
+		}
+	}
+	if request.GetSite() == trash.config.Site {
+		return trash.serveLocalRequest(request)
+	}
+	if message.From.Site != trash.config.Site || trash.peers.getPeer(request.GetSite()) == nil {
+		return makeErrno(syscall.EINVAL)
+	}
+	return trash.callPeer(request)
+}
+
+func (trash *trashManager) callPeer(request *pb.TrashRequest) *pb.Reply {
+	return trash.rpc.callShard(trash.getPeerAddress(request.Site), &pb.Message{Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Trash{Trash: request}})
+}
+
+func (trash *trashManager) serveLocalRequest(request *pb.TrashRequest) *pb.Reply {
+	reply := new(pb.TrashReply)
+	switch kind := request.Kind.(type) {
+	case *pb.TrashRequest_ListDirectories:
+		if failure := trash.waitForRemovals(); failure != nil {
+			return failure
+		}
+		reply.Directories = trash.view.ListTrashDirectories(min(kind.ListDirectories, math.MaxUint64-1), maxListedTrashDirectories)
+		reply.HasMore = len(reply.Directories) == maxListedTrashDirectories
+	case *pb.TrashRequest_ListEntries:
+		trash.listEntries(kind.ListEntries, reply)
+	case *pb.TrashRequest_ReadContent:
+		if trash.view.GetTrashEntry(kind.ReadContent) == nil {
+			return makeErrno(syscall.ENOENT)
+		}
+		reply.Content = trash.view.GetTrashContent(kind.ReadContent)
+	case *pb.TrashRequest_ListOldest:
+		trash.listOldest(kind.ListOldest, reply)
+	case *pb.TrashRequest_DiscardThrough:
+		reply.Extents = trash.discardOldest(func(entry *pb.TrashEntry) bool { return entry.Key.Number <= kind.DiscardThrough })
+	default:
+		return makeErrno(syscall.ENOSYS)
+	}
+	return &pb.Reply{Trash: reply}
+}
+
+// waitForRemovals waits for the prepared removals of names. Their calls return at the decision, before this shard adds their entries.
+func (trash *trashManager) waitForRemovals() (failure *pb.Reply) {
+	isRemoval := func(operation *pb.Operation) bool {
+		return operation.GetChangeLink() != nil && operation.GetChangeLink().Added == nil
+	}
+	for _, id := range trash.view.ListIntentFragments(0, math.MaxInt) {
+		for _, intent := range trash.view.GetIntents(id) {
+			if failure == nil && slices.ContainsFunc(intent.Prepare.Operations, isRemoval) {
+				failure = trash.resolver.waitForIntent(id, intent)
+			}
+		}
+	}
+	return failure
+}
+
+func (trash *trashManager) listEntries(list *pb.ListTrash, reply *pb.TrashReply) {
+	byteCount, now := 0, trash.env.GetWallTime()
+	trash.view.ScanTrashNames(list, func(entry *pb.TrashEntry, cursor []byte) bool {
+		if entry.ExpiryTimeNs > now {
+			reply.Entries = append(reply.Entries, entry)
+		}
+		byteCount += entry.SizeVT()
+		reply.Cursor, reply.HasMore = cursor, byteCount >= maxListedTrashBytes
+		return !reply.HasMore
+	})
+}
+
+func (trash *trashManager) listOldest(maxBytes uint64, reply *pb.TrashReply) {
+	var byteCount uint64
+	for after := uint64(0); !reply.HasMore; {
+		entries := trash.view.ListTrashEntries(after, len(reply.Entries)+1)
+		if len(entries) == 0 {
+			return
+		}
+		for _, entry := range entries {
+			if reply.HasMore = byteCount >= maxBytes || len(reply.Entries) == maxOldestTrashCount; reply.HasMore {
+				break
+			}
+			summary := &pb.TrashEntry{Key: entry.Key, TimeNs: entry.TimeNs, ExtentBytes: entry.ExtentBytes, Inode: &pb.Inode{InlineLength: entry.Inode.InlineLength}}
+			reply.Entries, after = append(reply.Entries, summary), entry.Key.Number
+			if byteCount += fragment.GetTrashEntryBytes(entry); trash.isHeldByOrphan(entry) {
+				reply.HasMore, reply.IsLastHeld = true, true
+				return
+			}
+		}
+	}
+}
+
+// isHeldByOrphan reports whether the extents of entry are still those of its removed file, which is not old enough to be deleted.
+func (trash *trashManager) isHeldByOrphan(entry *pb.TrashEntry) bool {
+	age := time.Duration(trash.env.GetWallTime() - entry.TimeNs)
+	if entry.ExtentBytes == 0 || entry.Reason == pb.TrashReason_TRASH_REASON_TRUNCATED || age.Abs() > maxOrphanDeletionTime {
+		return false
+	}
+	file := trash.view.GetHeader(entry.Inode.Id)
+	return file != nil && len(file.Links) == 0
+}
+
+// discardOldest discards entries up to the first for which isDue is false, and returns their extents at this site.
+func (trash *trashManager) discardOldest(isDue func(*pb.TrashEntry) bool) (extents []*pb.Extent) {
+	for {
+		if oldest := trash.view.ListTrashEntries(0, 1); len(oldest) == 0 || !isDue(oldest[0]) {
+			return extents
+		}
+		var numbers []uint64
+		var byteCount uint64
+		for _, entry := range trash.view.ListTrashEntries(0, scanBatchSize) {
+			if !isDue(entry) || byteCount >= maxDiscardedBytes {
+				break
+			}
+			numbers, byteCount = append(numbers, entry.Key.Number), byteCount+entry.Inode.Size
+		}
+		extents = append(extents, trash.discardEntries(numbers)...)
+	}
+}
+
+// discardEntries returns their extents at this site.
+func (trash *trashManager) discardEntries(numbers []uint64) (extents []*pb.Extent) {
+	result := trash.proposeCommand(&pb.Command{Kind: &pb.Command_DiscardTrash{DiscardTrash: &pb.DiscardTrash{Numbers: numbers}}})
+	for _, claim := range result.Unreferenced {
+		if claim.Extent.Site == trash.config.Site {
+			extents = append(extents, claim.Extent)
+		}
+	}
+	return extents
+}
+
+// startExpiry discards the entries that have expired, and those that take space at another site which has none left.
+func (trash *trashManager) startExpiry() {
+	if report := trash.config.ReportTrashBytes; report != nil {
+		report(trash.view.GetTrashBytes())
+	}
+	oldest := trash.view.ListTrashEntries(0, 1)
+	if len(oldest) == 0 {
+		return
+	}
+	if oldest[0].Key.Number > trash.observedNumber {
+		trash.observedNumber, trash.observedAt = trash.view.GetLastTrashNumber(), trash.env.Now()
+	}
+	trash.expiryLock.TryGo(trash.scheduler, func() {
+		trash.discardOldest(trash.hasExpired)
+		for _, number := range trash.view.ListForeignTrash(0, scanBatchSize) {
+			if slices.ContainsFunc(fragment.ListSites(trash.view.GetTrashEntry(number).GetForeignSites()), trash.isShortOfSpace) {
+				trash.discardEntries([]uint64{number})
+				break // The site reports its space again before the next one.
+			}
+		}
+		trash.sleepUntilTick(trashExpiryInterval)
+	})
+}
+
+// hasExpired also counts the time for which this leader has seen entry. One from a clock that was far ahead would otherwise hold back all later ones.
+func (trash *trashManager) hasExpired(entry *pb.TrashEntry) bool {
+	hasLasted := entry.Key.Number <= trash.observedNumber && trash.env.Now().Sub(trash.observedAt) >= time.Duration(entry.ExpiryTimeNs-entry.TimeNs)
+	return hasLasted || entry.ExpiryTimeNs <= trash.env.GetWallTime()
+}
+
+func (trash *trashManager) isShortOfSpace(site uint32) bool {
+	if trash.peers.getPeer(site) == nil {
+		return false
+	}
+	space := trash.peers.getSpace(site)
+	return space != nil && space.MoveCapacityBytes == 0
+}
+
+// keepLocalExtents overrules the verdicts that release an extent of this shard's trash. It must follow them: the log entry that
+// ends a file's use of an extent also adds the trash entry, and the audits of this site pass this shard wherever that file is now.
+func (trash *trashManager) keepLocalExtents(claims []*pb.ExtentClaim, verdicts []pb.ExtentVerdict) {
+	for index, claim := range claims {
+		if isReleased(verdicts[index]) && trash.view.IsInTrash(claim.Extent) {
+			verdicts[index] = pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+		}
+	}
+}
+
+// readContent returns nil if the entry with key has been discarded or lost. isKnown is false if its site does not answer.
+func (trash *trashManager) readContent(key *pb.TrashKey) (content *pb.TrashContent, isKnown bool) {
+	request := &pb.TrashRequest{Site: key.Site, Kind: &pb.TrashRequest_ReadContent{ReadContent: key.Number}}
+	var reply *pb.Reply
+	switch {
+	case key.Site == trash.config.Site:
+		reply = trash.serveLocalRequest(request)
+	case trash.peers.isRemoved(key.Site):
+		return nil, true
+	case trash.peers.getPeer(key.Site) == nil:
+		return nil, false
+	default:
+		reply = trash.callPeer(request)
+	}
+	return reply.GetTrash().GetContent(), reply.Code == pb.Code_CODE_OK || reply.Errno == uint32(syscall.ENOENT)
+}
+
+// keepForeignExtents overrules the verdicts that release an extent which an entry of another site has at audit.Site.
+// inodes has the headers, or nil, from which the verdicts were decided.
+func (trash *trashManager) keepForeignExtents(audit *pb.AuditExtents, inodes map[uint64]*pb.Inode, verdicts []pb.ExtentVerdict) {
+	type entryExtents struct {
+		isUsed  map[fragment.ExtentID]bool
+		isKnown bool
+	}
+	entries := map[*pb.TrashKey]*entryExtents{}
+	for index, claim := range audit.Claims {
+		for _, key := range inodes[claim.File].GetForeignTrash() {
+			if key.Site == audit.Site || !isReleased(verdicts[index]) {
+				continue
+			}
+			if entries[key] == nil {
+				content, isKnown := trash.readContent(key)
+				entries[key] = &entryExtents{map[fragment.ExtentID]bool{}, isKnown}
+				for _, slice := range content.GetSlices() {
+					if slice.Extent.Site == audit.Site {
+						entries[key].isUsed[fragment.GetExtentID(slice.Extent)] = true
+					}
+				}
+			}
+			if entry := entries[key]; !entry.isKnown || entry.isUsed[fragment.GetExtentID(claim.Extent)] {
+				verdicts[index] = pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+			}
+		}
+	}
+}
+
+// removeNeededFiles returns orphans without those that must still answer audits for an entry. An orphan gets no further entry.
+func (trash *trashManager) removeNeededFiles(orphans []uint64) (unneeded []uint64) {
+	mayExist := func(key *pb.TrashKey) bool {
+		if key.Site == trash.config.Site {
+			return trash.view.GetTrashEntry(key.Number) != nil
+		}
+		content, isKnown := trash.readContent(key)
+		return content != nil || !isKnown
+	}
+	for index, inode := range trash.view.GetHeaders(orphans) {
+		if inode != nil && len(inode.Links) == 0 && !slices.ContainsFunc(inode.ForeignTrash, mayExist) {
+			unneeded = append(unneeded, orphans[index])
+		}
+	}
+	return unneeded
+}

@@ -1,0 +1,183 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/lab/sim"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
+	"github.com/guhl-pictures/roamfs/test/harness"
+)
+
+type trashEntry struct {
+	ID, Path, Type, Reason string
+	Size                   uint64
+}
+
+func buildTrashTopology(siteCount int) *sim.Topology {
+	topology := buildTopology(siteCount, 1)
+	topology.SetRTT(10 * time.Millisecond)
+	topology.TrashRetention.Duration = time.Hour
+	return topology
+}
+
+// listTrash returns the entries with paths from directory on.
+func listTrash(t *testing.T, directory string) []trashEntry {
+	t.Helper()
+	listing, err := operator.RunJSON[struct{ Entries []trashEntry }](t.Context(), harness.Program, "trash", "list", directory)
+	harness.RequireNoError(t, err)
+	for index := range listing.Entries {
+		listing.Entries[index].Path = strings.TrimPrefix(listing.Entries[index].Path, directory+"/")
+	}
+	return listing.Entries
+}
+
+func expectTrash(t *testing.T, directory string, expected ...string) {
+	t.Helper()
+	var actual []string
+	for _, entry := range listTrash(t, directory) {
+		actual = append(actual, fmt.Sprint(entry.Path, " ", entry.Reason, " ", entry.Size))
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("the trash of %q has %q, expected %q", directory, actual, expected)
+	}
+}
+
+// expectScriptFailure runs script as uid, and expects cause in its output.
+func expectScriptFailure(t *testing.T, directory string, uid uint32, script, cause string) {
+	t.Helper()
+	if output, isSuccess := runScript(directory, uid, script); isSuccess || !strings.Contains(output, cause) {
+		t.Errorf("%s of user %d printed %q (success %t), expected a failure with %q", script, uid, output, isSuccess, cause)
+	}
+}
+
+func TestTrash(t *testing.T) {
+	cluster := startClusterForUsers(t, buildTrashTopology(2))
+	for name, check := range map[string]func(t *testing.T, local, remote string){
+		"files": checkTrashOfFiles, "trees": checkTrashOfTrees, "selection": checkTrashSelection, "rights": checkTrashRights,
+	} {
+		t.Run(name, func(t *testing.T) {
+			local := cluster.GetPath("vancouver-1", name)
+			harness.RequireNoError(t, os.Mkdir(local, 0o755))
+			check(t, local, cluster.GetPath("tokyo-1", name))
+		})
+	}
+	cluster.RequireCleanAudit("tokyo-1")
+
+	local, remote := cluster.GetPath("vancouver-1", "cut"), cluster.GetPath("tokyo-1", "cut")
+	requireScript(t, filepath.Dir(remote), `mkdir cut; "$0" hold cut --at tokyo; echo old >cut/file; rm cut/file`)
+	entry := listTrash(t, local)[0]
+	cluster.RunSimCommand("partition", "vancouver", "tokyo")
+	expectScriptFailure(t, remote, 0, `"$0" trash list .`, `"./file"`)
+	expectScriptFailure(t, remote, 0, `"$0" trash restore file`, "vancouver")
+	requireScript(t, remote, `"$0" trash restore file --entry `+entry.ID+`; test "$(cat file)" = old`)
+}
+
+func checkTrashOfFiles(t *testing.T, local, remote string) {
+	small, large, name := generateContent(1, 100), generateContent(2, 3<<20), "-a \"b\"\n\xff"
+	path := filepath.Join(local, "file")
+	harness.RequireNoError(t, errors.Join(
+		os.WriteFile(path, small, 0o640), os.WriteFile(path, large, 0o640), os.Truncate(path, 1<<20), os.Truncate(path, 0), os.Truncate(path, 0),
+		os.WriteFile(path, large, 0o640), os.WriteFile(path+".new", small[:10], 0o640), os.Rename(path+".new", path),
+		os.Link(path, filepath.Join(local, name)), os.Remove(filepath.Join(local, name)),
+	))
+	requireScript(t, local, `"$0" move . --to tokyo --wait; rm file`)
+	expectTrash(t, remote, "file truncated 100", "file truncated 1048576", "file replaced 3145728", "-a \"b\"\n\ufffd removed 10", "file removed 10")
+	for index, expected := range [][]byte{small, large[:1<<20], large} {
+		requireScript(t, remote, fmt.Sprintf(`test ! -e %d; "$0" trash restore file --entry %s --as %[1]d`, index, listTrash(t, remote)[index].ID))
+		harness.RequireNoError(t, errors.Join(harness.CheckContent(fmt.Sprint(local, "/", index), expected), harness.CheckContent(fmt.Sprint(remote, "/", index), expected)))
+	}
+	expectScriptFailure(t, local, 0, `"$0" trash restore file --as 0`, "file exists")
+	expectScriptFailure(t, local, 0, `"$0" trash restore file --entry 1.2.345`, "no entry")
+	expectScriptFailure(t, local, 0, `"$0" trash restore missing`, "no entry")
+	expectScriptFailure(t, local, 0, `"$0" trash list missing`, "no such file")
+	requireScript(t, local, `test ! -e file; "$0" trash restore file`)
+	expectScriptFailure(t, local, 0, `"$0" trash restore file`, "overwrites nothing")
+	_, err := harness.Program.RunCommand(t.Context(), "trash", "restore", "--", filepath.Join(remote, name))
+	harness.RequireNoError(t, errors.Join(
+		err, harness.CheckContent(path, small[:10]), harness.CheckContent(filepath.Join(local, name), small[:10]), harness.CheckContent(local+"/0", small),
+	))
+}
+
+func checkTrashOfTrees(t *testing.T, local, remote string) {
+	const describe = `find top -printf '%p %y %m %U:%G %n %s %l\n' | sort; find top -type f -printf '%p %T@ ' -exec cksum {} + | tr ' ' '\n' | sort`
+	requireScript(t, local, mixedTreeScript+"; rm outside/file; head -c 300000 /dev/urandom >top/plain/deep/random; ln top/plain/deep/random top/random")
+	expected := requireScript(t, local, describe)
+	for _, removal := range []string{"rm -r top", `"$0" rm -r top`} {
+		requireScript(t, remote, removal)
+		if !slices.ContainsFunc(listTrash(t, local+"/top/plain"), func(entry trashEntry) bool { return entry.Path == "deep/random" }) {
+			t.Errorf("after %s, the trash of a removed directory lacks its file: %v", removal, listTrash(t, local+"/top/plain"))
+		}
+		expectScriptFailure(t, remote, 0, `"$0" trash restore top/plain/a`, `ancestor "top" is missing`)
+		requireScript(t, remote, `"$0" trash restore top/plain/a --as single; test "$(cat single)" = data; rm single; "$0" trash restore top`)
+		for _, directory := range []string{local, remote} {
+			if actual := requireScript(t, directory, describe); actual != expected {
+				t.Errorf("after %s and a restore, %q has\n%s\nexpected\n%s", removal, directory, actual, expected)
+			}
+		}
+	}
+}
+
+func checkTrashSelection(t *testing.T, local, _ string) {
+	requireScript(t, local, `mkdir -p tree/sub; touch tree/sub/journal tree/sub/data tree/other; rm tree/sub/journal; rm -r tree; "$0" trash restore tree
+test "$(find tree -type f | sort | xargs)" = "tree/other tree/sub/data"
+rm tree/sub/data; rm -r tree/sub tree/other; echo new >tree/other; "$0" trash restore tree --since 1h
+test "$(find tree -type f | sort | xargs)" = "tree/other tree/sub/data"; test "$(cat tree/other)" = new; mv tree renamed`)
+	expectTrash(t, local+"/renamed", "sub/data removed 0", "sub removed 0", "other removed 0")
+}
+
+func checkTrashRights(t *testing.T, local, _ string) {
+	requireScript(t, local, `mkdir shared closed opened readonly; chmod 777 shared; chmod 700 closed opened
+for name in shared/public shared/secret closed/file opened/file readonly/file; do echo data >$name; done
+chmod 600 shared/secret; chmod 4755 shared/public; rm */*; chmod 755 opened`)
+	output, _ := runScript(local, firstUID, `"$0" trash list . | grep -o '".*"' | xargs`)
+	if expected := "./readonly/file ./shared/public\n"; output != expected {
+		t.Errorf("another user's list has %q, expected %q", output, expected)
+	}
+	for _, arguments := range []string{"shared/secret", "closed/file --as shared/new", "opened/file --as shared/new", "readonly/file"} {
+		expectScriptFailure(t, local, firstUID, `"$0" trash restore `+arguments, "permission denied")
+	}
+	output, _ = runScript(local, firstUID, `"$0" trash restore shared/public 2>/dev/null; stat -c '%u %a' shared/public`)
+	if expected := fmt.Sprint(firstUID, " 755\n"); output != expected {
+		t.Errorf("another user's restore has the owner and mode %q, expected %q", output, expected)
+	}
+}
+
+// The versions total three times the capacity, and each is in another shard than the previous one as a rule.
+func TestTrashYieldsItsSpaceOldestFirst(t *testing.T) {
+	const capacityMiB, fileMiB, directoryCount, versionCount = 100, 10, 3, 30
+	topology := buildTrashTopology(2)
+	topology.Sites[0].CapacitiesMiB = []uint32{capacityMiB, capacityMiB, capacityMiB}
+	cluster := harness.StartCluster(t, topology)
+	root := cluster.GetPath("vancouver-1")
+	getPath := func(version int) string { return fmt.Sprintf("%d/file", version%directoryCount) }
+	for version := range versionCount + directoryCount {
+		path, save := filepath.Join(root, getPath(version)), saveFile
+		if version >= capacityMiB/fileMiB+directoryCount { // A replaced file holds its extents for seconds, and a truncated one does not.
+			save = func(path string, content []byte) error { return os.WriteFile(path, content, 0o644) }
+		}
+		harness.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), save(path, generateContent(uint64(version), fileMiB<<20+version))))
+	}
+	entries := listTrash(t, root)
+	for index, entry := range entries {
+		if version := versionCount - len(entries) + index; entry.Size != uint64(fileMiB<<20+version) {
+			t.Fatalf("the trash has %v, expected the latest versions", entries)
+		}
+	}
+	requireScript(t, root, fmt.Sprintf(`"$0" trash restore %s --as restored`, getPath(versionCount-1)))
+	harness.RequireNoError(t, harness.CheckContent(root+"/restored", generateContent(versionCount-1, fileMiB<<20+versionCount-1)))
+
+	// The move fits only instead of the trash.
+	harness.RequireNoError(t, os.Mkdir(cluster.GetPath("tokyo-1", "shot"), 0o755))
+	harness.RequireNoError(t, saveFile(cluster.GetPath("tokyo-1", "shot/cache"), generateContent(99, 3*fileMiB<<20)))
+	harness.WaitUntil(t, "the nodes have reported their trash, and the shot has moved", func() error {
+		_, err := harness.Program.RunCommand(t.Context(), "move", root+"/shot", "--to", "vancouver", "--wait")
+		return err
+	})
+}
