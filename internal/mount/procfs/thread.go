@@ -6,6 +6,7 @@
 package procfs
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ import (
 
 // pollInterval is the period of the wait for a thread to sleep.
 const pollInterval = 50 * time.Microsecond
+
+// expectedFileLength lets one read return all of "status", which has about 1,500 bytes.
+const expectedFileLength = 2560
 
 var errOtherNamespace = errors.New("the thread and /proc belong to different PID namespaces")
 
@@ -42,7 +46,16 @@ func (thread Thread) OpenFile(name string) (*os.File, error) {
 	if thread == 0 || !isOwnNamespace() {
 		return nil, errOtherNamespace
 	}
-	return os.Open(fmt.Sprintf("/proc/%d/%s", thread, name))
+	path := fmt.Sprintf("/proc/%d/%s", thread, name)
+	// os.Open would offer the file to the runtime's poller, which costs five more system calls.
+	descriptor, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	for errors.Is(err, syscall.EINTR) {
+		descriptor, err = syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	}
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(descriptor), path), nil
 }
 
 // ReadFile returns the content of the file name in the directory of thread.
@@ -52,8 +65,9 @@ func (thread Thread) ReadFile(name string) (string, error) {
 		return "", err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(file)
-	return string(content), err
+	content := bytes.NewBuffer(make([]byte, 0, expectedFileLength))
+	_, err = content.ReadFrom(file)
+	return content.String(), err
 }
 
 // ReadWhenAsleep is ReadFile of "stack", "syscall" or "wchan", which say nothing while thread runs. It waits

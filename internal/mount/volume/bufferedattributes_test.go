@@ -39,3 +39,29 @@ func TestAttributesTravelWithTheCreateOfALargeFile(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteAfterAChangeOfAttributesTravelsWithTheCreate(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{SiteCount: 1})
+	writer, reader, ctx := startVolume(t, cluster, 1, Config{}), startVolume(t, cluster, 1, Config{}), t.Context()
+	const mode, timeNs = 0o640, 1e15
+	for _, length := range []int{100, 200 << 10} {
+		directory, content := writer.makeDirectory(fmt.Sprint(length)), generateBytes(1, length)
+		name, handle := writer.createPending(cluster, directory, nil)
+		change := &pb.SetAttributes{Mode: new(uint32(mode)), AtimeNs: new(int64(timeNs)), MtimeNs: new(int64(timeNs))}
+		_, err := writer.SetAttributes(ctx, nil, handle.GetFile(), change)
+		requireErrno(t, err, 0)
+		requireErrno(t, handle.Write(ctx, content, 0), 0)
+		if !stopTimer(handle).isPending() {
+			t.Fatalf("length %d: the write has committed the create", length)
+		}
+		buffered, err := writer.GetAttributes(ctx, handle.GetFile())
+		requireErrno(t, err, 0)
+		requireErrno(t, handle.Release(ctx), 0)
+		saved := reader.lookUpName(directory, name)
+		reader.requireContent(saved.ID, content)
+		if saved.Mode&permissionMask != mode || saved.AtimeNs != timeNs || saved.MtimeNs == timeNs || saved.MtimeNs != buffered.MtimeNs || saved.CtimeNs != buffered.CtimeNs {
+			t.Errorf("length %d: the saved attributes are %+v, expected mode %#o, atime %d, and the other times of %+v", length, saved, mode, int64(timeNs), buffered)
+		}
+	}
+}

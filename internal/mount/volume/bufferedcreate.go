@@ -107,7 +107,7 @@ type pendingCreate struct {
 	caller    *pb.Credentials
 	create    *pb.Create
 	// content is nil, or the inline content or stored extents that create.Attributes follows. The file's buffer
-	// is empty while create has Attributes.
+	// is empty while it is not nil. Otherwise the buffer's writes follow create.Attributes.
 	content *pb.ContentChange
 	// inode is what the owner will make of create and content.
 	inode *pb.Inode
@@ -117,6 +117,10 @@ func (pending *pendingCreate) buildMutation(commit *pb.CommitWrite) *pb.Mutation
 	create := pending.create.CloneVT()
 	if commit.Change != nil || commit.Release {
 		create.Commit = commit
+	}
+	// The owner applies the attributes after the commit. If the writes came later, their time must stay.
+	if create.Attributes != nil && commit.Change != pending.content {
+		create.Attributes.MtimeNs, create.TimeNs = nil, max(create.TimeNs, commit.Change.GetMtimeNs())
 	}
 	// addPending and bufferAttributes have checked their callers, under the directory's write lease.
 	return &pb.Mutation{Credentials: permission.SkipChecks(pending.caller), Kind: &pb.Mutation_Create{Create: create}}

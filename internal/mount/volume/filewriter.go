@@ -238,7 +238,7 @@ func (writer *fileWriter) prepareChange(ctx context.Context, handle *Handle, isL
 	case err != nil:
 	case writer.isUncertain:
 		err = cmp.Or(writer.commitOrDiscard(commitAndRelease), handle.getFailure())
-	case writer.pending != nil && writer.pending.create.Attributes != nil:
+	case writer.pending != nil && writer.pending.content != nil:
 		err = writer.commitBuffer(commitCreateOnly)
 	case writer.getSliceCount() >= maxBufferedSlices:
 		err = writer.commitBuffer(commitAndKeep)
