@@ -70,3 +70,25 @@ The first guess was that the WAN was the limit. After 1 and 2, `strace` showed t
 What remains is five FUSE requests per file, because a changing directory's attributes and names have no timeout in the kernel, and a read of the caller's stack for each permission check.
 Yielding the core before that read, instead of sleeping, gave 7.0 to 9.6 s and was dropped. A mount's path lease on every changing directory would help other walks too. It was not
 tried, because each `chmod`, rename or removal of a directory would have more holders to recall.
+
+## A farm beside a repeated listing
+A script imitated scenebench's `farm` without its loads: 48 processes on two mounts write four frames and two log lines each, 2 s apart, while the first site runs `tail -f`, and `ls -l` every second.
+The owners logged each read and mutation with its duration. That showed three kinds of stall.
+
+| Stall | Cause | Change |
+|---|---|---|
+| A task waited for up to three recalls in turn: the directory, its own log and the shared one. The next pause often began during one of them. | The listing's leases stayed until a writer needed them. | The pause of a repeated listing ends with one recall of what has changed in the last 5 s. |
+| All writers stood still for 0.43 s. | The pause began while an append waited for the recall of `tail`'s lease. It waited for that too, and stopped the others meanwhile. | That wait precedes the pause. The listing takes as long as before. |
+| The second create of the job took two round trips, and so delayed the directory's move. | Another mount's lookup had crossed the reply to the first create. It got a lease, but its own create left as soon as that reply had arrived, and had to recall the lease. | Such a lookup gets no lease. |
+
+`ls -l` of 240 entries needed 40 ms after the grant, so the pause now allows 0.3 ms per entry instead of 0.5. The 95th percentiles in seconds, on 5 cores of a shared machine, each change on top of the last:
+
+| | Frames | Logs |
+|---|---|---|
+| Before | 0.74, 0.50 | 0.52, 0.37 |
+| One recall at the end of a pause | 0.25, 0.34, 0.40 | 0.42, 0.44, 0.43 |
+| The pause follows a recall, and is shorter | 0.29, 0.28, 0.31 | 0.42, 0.19, 0.50 |
+| No lease for the crossing lookup | 0.20, 0.20, 0.30, 0.25 | 0.17, 0.31, 0.25, 0.19 |
+
+The first run "before" began 4 s after the directory was made, which delays its move by two round trips. A listing that meets a recall and a backlog takes up to 0.58 s.
+I first withheld only the lease on the whole directory from the crossing lookup. It then got one on its missing name, with the same effect.

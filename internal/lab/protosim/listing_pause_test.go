@@ -102,3 +102,63 @@ func TestListingDoesNotFenceTheWriterOfASibling(t *testing.T) {
 		writer.resumeProcess()
 	})
 }
+
+// followedJob is a directory of site 1 with two logs, which a mount of site 2 lists while a task writes there.
+type followedJob struct {
+	busyDirectory
+	writer     *mount
+	logs       []uint64
+	frameCount int
+}
+
+func (sim *simulation) startFollowedJob() *followedJob {
+	sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
+	job := &followedJob{writer: sim.startMount(1, largeCacheBytes), busyDirectory: busyDirectory{reader: sim.startMount(2, largeCacheBytes)}}
+	job.id, _ = job.writer.createPopulated("renders")
+	job.writer.runTask(func() {
+		for _, name := range []string{"task.log", "render.log"} {
+			job.logs = append(job.logs, job.writer.createFragment(subject{job.id, name}, syscall.S_IFREG))
+		}
+	})
+	sim.runFor(2 * time.Second)
+	return job
+}
+
+func (job *followedJob) createFrame() {
+	job.frameCount++
+	job.writer.createFragment(subject{job.id, fmt.Sprint("frame", job.frameCount)}, syscall.S_IFREG)
+}
+
+func (job *followedJob) writeFrameAndLogs() {
+	job.createFrame()
+	for _, log := range job.logs {
+		job.writer.saveFile(log, true)
+	}
+}
+
+func TestTaskBetweenRepeatedListingsWaitsForNoRecall(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		job := sim.startFollowedJob()
+		for range 2 {
+			job.writer.runTask(job.writeFrameAndLogs)
+			sim.runFor(longRoundTrip)
+			job.reader.runTask(job.listWithAttributes)
+			sim.runFor(2 * longRoundTrip)
+		}
+		job.writer.checkDuration("the task", longRoundTrip, job.writeFrameAndLogs)
+	})
+}
+
+func TestListingPausesNoWriterDuringTheRecallOfAnotherFile(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		job := sim.startFollowedJob()
+		job.reader.runTask(func() { job.reader.readFragment(job.logs[0], query{}) })
+		sim.runFor(time.Second)
+		job.reader.startTask(job.listWithAttributes)
+		sim.runFor(longOneWayDelay * 3 / 4)
+		job.writer.startTask(func() { job.writer.saveFile(job.logs[0], true) })
+		sim.runFor(longOneWayDelay / 2)
+		job.writer.checkDuration("the create", longRoundTrip/2, job.createFrame)
+		sim.runFor(2 * time.Second)
+	})
+}

@@ -90,3 +90,17 @@ func TestWriteLeaseForAPageFaultPullsNothing(t *testing.T) {
 		fixture.requireOwner(1, "after a page fault")
 	})
 }
+
+func TestLookupThatCrossesAnotherMountsCreateCostsItsOwnCreateNoRecall(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		first, second := fixture.far, fixture.startMount(2, largeCacheBytes)
+		first.runTask(func() { first.readFragment(fixture.directory, query{list: true}) })
+		second.runTask(func() { second.readFragment(fixture.files[1], query{}) })
+		first.startTask(func() { first.createFragment(subject{fixture.directory, "frame1"}, syscall.S_IFREG) })
+		fixture.runFor(longOneWayDelay / 2)
+		second.checkDuration("the lookup and the create", longRoundTrip*5/2, func() {
+			second.readFragment(fixture.directory, query{name: "frame2"})
+			second.createFragment(subject{fixture.directory, "frame2"}, syscall.S_IFREG)
+		})
+	})
+}

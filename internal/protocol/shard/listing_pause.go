@@ -7,6 +7,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -19,7 +20,7 @@ const (
 	// After the grant, a pause lasts for the reader's stat calls: minLeaseUseDuration, and statDuration for
 	// each entry, but at most a round trip.
 	minLeaseUseDuration = 25 * time.Millisecond
-	statDuration        = 500 * time.Microsecond
+	statDuration        = 300 * time.Microsecond
 	// A pause waits closeTimeout for files to be closed before it recalls their writers, which would then wait for it too.
 	closeTimeout = 30 * time.Millisecond
 	// maxBacklogDuration is how long after a slow recall a pause waits for the mutations behind it.
@@ -28,6 +29,10 @@ const (
 	maxPauseRoundTrip = 200 * time.Millisecond
 	// maxPausedEntryCount is the largest directory whose writers are paused.
 	maxPausedEntryCount = 4096
+	// A listing that follows another within maxFollowGap watches a job in progress. What that job has changed
+	// within recentChangeAge will probably change again before the next listing.
+	maxFollowGap    = 10 * time.Second
+	recentChangeAge = 5 * time.Second
 )
 
 // listingPause is the latest pause of one directory's writers.
@@ -36,6 +41,8 @@ type listingPause struct {
 	// recallDuration is the round trip that a writer pays after end.
 	recallDuration   time.Duration
 	hasDelayedWriter bool
+	// isRepeated states that the previous pause ended less than maxFollowGap before start.
+	isRepeated bool
 }
 
 // getNextStart leaves the writers withholdFactor times as long as the pause has cost them.
@@ -69,10 +76,11 @@ func (pauses *listingPauses) findPause(inode *pb.Inode) *listingPause {
 // startPause returns nil during a pause of directory, and while it is its writers' turn.
 func (pauses *listingPauses) startPause(directory uint64, roundTripTime time.Duration) *listingPause {
 	now := pauses.env.Now()
-	if previous, isFound := pauses.byDirectory.Peek(directory); isFound && now < previous.getNextStart() {
+	previous, isFound := pauses.byDirectory.Peek(directory)
+	if isFound && now < previous.getNextStart() {
 		return nil
 	}
-	pause := &listingPause{start: now, recallDuration: roundTripTime}
+	pause := &listingPause{start: now, recallDuration: roundTripTime, isRepeated: isFound && now.Sub(previous.end) < maxFollowGap}
 	pauses.byDirectory.Add(directory, pause)
 	pauses.setEnd(pause, now.Add(roundTripTime+2*minLeaseUseDuration)) // A mutation in progress may wait for a recall.
 	return pause
@@ -118,7 +126,7 @@ func (server *readServer) pauseWriters(request *pb.Message) {
 		return
 	}
 	roundTripTime := min(peer.roundTripTime, maxPauseRoundTrip)
-	server.waitForStalledWriters(directory.Id)
+	server.waitForStalledWriters(directory.Id, roundTripTime)
 	pause := server.writers.pauses.startPause(directory.Id, roundTripTime)
 	if pause == nil {
 		return
@@ -133,19 +141,65 @@ func (server *readServer) pauseWriters(request *pb.Message) {
 	}
 	useDuration := min(minLeaseUseDuration+time.Duration(directory.EntryCount)*statDuration, roundTripTime)
 	server.writers.pauses.setEnd(pause, server.env.Now().Add(useDuration))
+	if pause.isRepeated {
+		server.scheduler.Go(func() {
+			server.scheduler.Sleep(useDuration)
+			server.recallChangingFragments(directory.Id, getHolder(request.From))
+		})
+	}
 }
 
-// waitForStalledWriters lets the mutations finish that have queued behind a slow recall of directory. A pause would stall them twice.
-func (server *readServer) waitForStalledWriters(directory uint64) {
-	if server.grantor.isFrozen(directory) {
-		server.waitForChange(directory, mutationGap)
+// recallChangingFragments ends a pause with one recall of the leases that the writers of directory will need. A task that
+// writes a frame and then two logs would otherwise wait for three recalls in turn, and the next pause could meet one of them.
+// Files with extents are left to holder, which may be playing them, unless a change has had to recall them before.
+func (server *readServer) recallChangingFragments(directory uint64, holder lease.Holder) {
+	session, oldestChangeNs := server.registry.getSession(holder), server.env.GetWallTime()-int64(recentChangeAge)
+	if session == nil || !server.view.IsOwned(directory) {
+		return
 	}
-	for deadline := server.env.Now().Add(maxBacklogDuration); server.env.Now() < deadline; server.scheduler.Sleep(mutationGap / 4) {
-		recent, isFound := server.grantor.getContention(directory)
-		if now := server.env.Now(); !isFound || now.Sub(recent.lastStallEnd) >= maxBacklogDuration || now.Sub(recent.lastMutation) >= mutationGap {
-			return
+	for _, id := range appendFiles(server.view, []uint64{directory}, directory, maxPausedEntryCount) {
+		if session.GetSerial(id) == 0 {
+			continue
+		}
+		inode := server.view.GetHeader(id)
+		_, wasRecalled := server.grantor.getContention(id)
+		mayChangeAgain := id == directory || wasRecalled || inode.GetSize() <= fragment.MaxInlineLength
+		if inode.GetCtimeNs() > oldestChangeNs && mayChangeAgain && server.grantor.table.RecallHolder(session, id) {
+			server.status.RecallCount++
 		}
 	}
+	server.grantor.pushPathLeases(directory)
+}
+
+// waitForStalledWriters lets the mutations finish that have queued behind a slow recall of directory or of one of its files, for
+// about roundTripTime. A pause would have to wait for that recall too, while it stalls all other writers, and would then stall these twice.
+func (server *readServer) waitForStalledWriters(directory uint64, roundTripTime time.Duration) {
+	stalledIDs := slices.DeleteFunc(appendFiles(server.view, []uint64{directory}, directory, maxPausedEntryCount), func(id uint64) bool {
+		return id != directory && !server.isStalled(id)
+	})
+	// Each thaw after a slow recall starts a backlog.
+	isUnfinished := func(id uint64) bool { return server.grantor.isFrozen(id) && !server.hasBacklog(id) }
+	for deadline := server.env.Now().Add(roundTripTime); server.env.Now() < deadline && slices.ContainsFunc(stalledIDs, isUnfinished); {
+		server.scheduler.Sleep(mutationGap / 4)
+	}
+	for deadline := server.env.Now().Add(maxBacklogDuration); server.env.Now() < deadline && slices.ContainsFunc(stalledIDs, server.hasBacklog); {
+		server.scheduler.Sleep(mutationGap / 4)
+	}
+}
+
+// isStalled reports whether a mutation of id waits for a recall from another site.
+func (server *readServer) isStalled(id uint64) bool {
+	return server.grantor.isFrozen(id) && server.peers.hasPeer(func(site uint32) bool {
+		session := server.registry.getSession(lease.Holder{Site: site})
+		return session != nil && session.IsRecalled(id)
+	})
+}
+
+// hasBacklog reports whether the mutations of id have followed each other without a gap since a slow recall.
+func (server *readServer) hasBacklog(id uint64) bool {
+	recent, isFound := server.grantor.getContention(id)
+	now := server.env.Now()
+	return isFound && now.Sub(recent.lastStallEnd) < maxBacklogDuration && now.Sub(recent.lastMutation) < mutationGap
 }
 
 // findBusyFragment returns directory or one of its files that holder has no lease on, if that is being written or changed, or else 0.

@@ -74,7 +74,9 @@ func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
 	if server.mayLease(request, inode, intents) {
 		server.grantor.leaseGrant(grant, session, mount)
 	}
-	server.grantor.leaseParts(grant, session, read, intents)
+	if !server.crossesKeptLease(request) {
+		server.grantor.leaseParts(grant, session, read, intents)
+	}
 	switch {
 	case !fragment.IsDirectory(id):
 		if read.Content && read.KnownDataVersion != inode.DataVersion {
@@ -102,7 +104,16 @@ func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
 // mayLease reports whether the reply to request may have a lease on inode.
 func (server *readServer) mayLease(request *pb.Message, inode *pb.Inode, intents []*pb.Intent) bool {
 	return inode.OmittedSliceCount == 0 && state.FindLeaseConflict(intents) == nil &&
-		!server.grantor.isEarlyRefresh(request) && server.grantor.isGrantable(inode, getReader(request))
+		!server.grantor.isEarlyRefresh(request) && !server.crossesKeptLease(request) && server.grantor.isGrantable(inode, getReader(request))
+}
+
+// crossesKeptLease reports whether request is a peer's lookup that has crossed the reply to a mutation of another of its mounts.
+// That reply returns the peer's lease to use, so the create that follows the lookup can leave before this answer arrives. It would then
+// have to recall any lease in the answer, on the directory or on the name.
+func (server *readServer) crossesKeptLease(request *pb.Message) bool {
+	peer, session := server.peers.getPeer(request.From.Site), server.registry.getSession(getHolder(request.From))
+	isLeased := peer != nil && session != nil && session.GetSerial(request.Fragment) != 0
+	return isLeased && len(request.GetRead().Name) > 0 && server.grantor.sharing.hasNewMutator(request.Fragment, getReader(request), peer.roundTripTime)
 }
 
 // bringsListing reports whether the reply to request has all entries of directory.

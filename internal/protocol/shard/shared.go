@@ -59,3 +59,9 @@ func (tracker *mutatorTracker) isShared(id uint64) bool {
 	record, _ := tracker.mutators.Peek(id)
 	return record.switchCount >= minSwitchCount && tracker.env.Now().Sub(record.lastSwitch) <= maxSwitchGap
 }
+
+// hasNewMutator reports whether another mount than reader has begun to change the directory id within duration.
+func (tracker *mutatorTracker) hasNewMutator(id, reader uint64, duration time.Duration) bool {
+	record, isFound := tracker.mutators.Peek(id)
+	return isFound && record.lastMount != reader && tracker.env.Now().Sub(record.lastSwitch) < duration
+}
