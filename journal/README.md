@@ -108,6 +108,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [The trash](trash.md)
 - [Recursive commands at the owners](tree-commands.md)
 - [Remote reads of a directory without a lease](unleased-directories.md)
+- [Taking over a running mount](mount-takeover.md)
 - [Untraceable callers are refused by default](untraceable-callers.md)
 - [The memory of unused guesses](unused-guesses.md)
 - [Waiting for the heal instead of refusing](wait-for-heal.md)

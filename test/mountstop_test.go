@@ -120,8 +120,10 @@ func TestMountUnitNeverUncoversTheDirectoryBelow(t *testing.T) {
 	fixture := newRootMountFixture(t)
 	unit, err := os.ReadFile("../packaging/systemd/roamfs-mount@.service")
 	harness.RequireNoError(t, err)
+	pidPath := filepath.Join(t.TempDir(), "pid")
 	replacer := strings.NewReplacer("/usr/bin/roamfs", string(harness.Program), "/etc/roamfs/cluster.toml", fixture.clusterPath,
-		"/etc/roamfs/mount.pem", fixture.certificatePath, "$ROAMFS_MOUNT_FLAGS", "--log-file /dev/null", "%f", `"$1"`)
+		"/etc/roamfs/mount.pem", fixture.certificatePath, "$ROAMFS_MOUNT_FLAGS", "--log-file /dev/null", "%f", `"$1"`,
+		"/run/roamfs-mount-%i.pid", pidPath, "$MAINPID", "$(cat "+pidPath+")")
 	runCommands := func(keys ...string) error {
 		for _, key := range keys {
 			for _, line := range regexp.MustCompile(`(?m)^`+key+`=(-?)(.*)$`).FindAllStringSubmatch(string(unit), -1) {
@@ -139,6 +141,11 @@ func TestMountUnitNeverUncoversTheDirectoryBelow(t *testing.T) {
 	harness.RequireNoError(t, errors.Join(runCommands("ExecStopPost"), os.WriteFile(fixture.getPath("scene"), []byte("saved"), 0o644)))
 	fixture.stopProcess(syscall.SIGKILL)
 	harness.RequireNoError(t, runCommands("ExecStop", "ExecStopPost", "ExecStartPre", "ExecStart"))
+	started, startedErr := os.ReadFile(pidPath)
+	harness.RequireNoError(t, errors.Join(startedErr, runCommands("ExecReload")))
+	if reloaded, err := os.ReadFile(pidPath); err != nil || string(reloaded) == string(started) {
+		t.Errorf("after the reload the PID file has %q (error %v), expected another process than %q", reloaded, err, started)
+	}
 	harness.RequireNoError(t, unix.Access(fixture.getPath("scene"), unix.R_OK))
 	finishWatch(1)
 }

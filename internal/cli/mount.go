@@ -6,21 +6,19 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"sync"
 
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/mount/control"
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/fusefs"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
-	"github.com/guhl-pictures/roamfs/internal/rpc/metrics"
 )
 
 type mountOptions struct {
 	daemonOptions
-	logPath                         string
+	logPath, pidPath                string
+	isTakeover                      bool
 	metadataCacheMiB, blockCacheMiB uint32
 	isBackground, hasCachedReads    bool
 	allowsUntraceableCallers        bool
@@ -40,6 +38,9 @@ func newMountCommand() *cobra.Command {
 On SIGTERM or SIGINT, save the buffered writes and exit. As after a crash, the mount point then fails
 each call, so that no program saves to the local disk, until this command runs again or umount frees it.
 On SIGHUP, reread the certificate, and revoked_serials from the cluster file.
+
+With --takeover and the arguments of a running mount, serve that mount instead, as after an upgrade.
+Descriptors, mappings, locks, working directories and bind mounts keep working.
 
 -o takes ro, suid, dev and noexec, and any flag below with _ for -. A line for /etc/fstab:
 
@@ -78,6 +79,8 @@ On SIGHUP, reread the certificate, and revoked_serials from the cluster file.
 	flags.BoolVar(&options.hasStrictStat, "strict-stat", false,
 		"in a cut, refuse stat(2) of a remote directory instead of showing old times; sqlite3, git init and rsync then fail below it")
 	flags.Var(&options.onUnreachable, "on-unreachable", `what a read of an unreachable file does: "refuse" fails it within 5 s, and "wait" blocks it until the link heals`)
+	flags.BoolVar(&options.isTakeover, "takeover", false, "replace the process of the running mount; its programs only pause, and it continues if this one fails")
+	flags.StringVar(&options.pidPath, "pid-file", "", "`file` that gets the ID of the process that serves the mount")
 	flags.BoolVar(&options.isBackground, "background", false, "return once mounted, and log to --log-file")
 	flags.StringVar(&options.logPath, "log-file", "/var/log/roamfs-mount.log", "log `file` of a mount in the background")
 	flags.StringSliceVarP(&options.optionList, "options", "o", nil, "comma-separated mount `options`")
@@ -98,12 +101,6 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 		}
 	}
 	o.reloadOnSignal(ctx, credentials, logger)
-	registry := metrics.NewRegistry(credentials)
-	stopMetrics, err := o.serveMetrics(metrics.NewHandler(registry), logger)
-	if err != nil {
-		return err
-	}
-	defer stopMetrics()
 	connection, err := session.Connect(config, credentials, logger)
 	if err != nil {
 		return err
@@ -118,54 +115,8 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	if o.hasCachedReads {
 		o.fuse.Capabilities = fusefs.CachedReadCapabilities
 	}
-	attached, err := fusefs.Attach(mountPoint, o.fuse, logger)
-	if err != nil {
-		return err
-	}
-	attached.HasStrictStat = o.hasStrictStat
-	attached.HasCachedReads, attached.AllowsUntraceableCallers = o.hasCachedReads, o.allowsUntraceableCallers
-	attached.WaitsForHeal = bool(o.onUnreachable)
-	mounted := volume.New(volume.Config{
-		Connection: connection, MountPoint: mountPoint, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses, ListReferenced: attached.ListReferenced, GetProcess: fusefs.GetProcess,
-		NameCache: attached.GetNameCache(), WriteBackPages: attached.WriteBackPages, MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: chooseBlockCacheBytes(o.blockCacheMiB, getMemoryBytes()),
-	})
-	attached.GetCachedPath = mounted.GetCachedPath
-	attached.SetExitCommand(o.getExitReportArguments(mounted.GetMountID()))
-	if mounted.HasRootSquash() {
-		attached.CheckSquashedAccess = mounted.CheckSquashedAccess
-	}
-	registry.MustRegister(metrics.Collector(func(sink metrics.Sink) { collectMountMetrics(sink, attached, mounted) }))
-
-	ctx, stop := context.WithCancel(ctx)
-	var controlServer sync.WaitGroup
-	handovers := make(control.Handovers)
-	attached.ServeOtherXattr = handovers.ServeXattr
-	listener, listenErr := control.Listen(attached.GetDeviceNumber())
-	if listenErr != nil {
-		stop() // Serve then returns.
-	} else {
-		controlServer.Go(func() {
-			server := control.NewServer(mounted, logger)
-			server.HasRootSquash, server.Handovers = mounted.HasRootSquash(), handovers
-			server.GetRequiredFormat = connection.GetRequiredFormat
-			control.RegisterAdmin(server, connection.GetAdminClient())
-			control.RegisterCacheCounts(server, mounted)
-			defer control.RegisterPlacement(ctx, server, mounted)()
-			server.Serve(ctx, listener, o.fuse.AllowOther)
-		})
-		logger.Info("mounted", "site", connection.GetAdminClient().GetSiteName(connection.GetIdentity().Site))
-		reportStartup(nil)
-	}
-	serveErr := attached.Serve(ctx, fusefs.VolumeBackend{Volume: mounted})
-	stop()
-	controlServer.Wait()
-
-	// The save takes as long as its link needs. A cut ends it with a refusal.
-	if err = mounted.Close(context.Background()); err != nil {
-		err = fmt.Errorf("save the buffered writes: %w", err)
-	}
-	logger.Info("stopped; unless it is unmounted, the mount point fails each call until the next mount")
-	return errors.Join(listenErr, serveErr, err)
+	process := &mountProcess{mountOptions: o, mountPoint: mountPoint, credentials: credentials, connection: connection, logger: logger}
+	return process.runProcess(ctx)
 }
 
 func (o *mountOptions) checkPrivileges() error {
@@ -177,15 +128,4 @@ func (o *mountOptions) checkPrivileges() error {
 			err, fusefs.AllowUntraceableFlag)
 	}
 	return nil
-}
-
-func collectMountMetrics(sink metrics.Sink, attached *fusefs.Mount, mounted *volume.Volume) {
-	sink.AddCounter("mount_fuse_requests_total", "Requests that the kernel has sent.", attached.GetRequestCount())
-	sink.AddCounter("mount_wait_timeouts_total", "Waits for a lock of the kernel that only a timeout has ended.", attached.GetWaitTimeoutCount())
-	counts := mounted.GetCacheCounts()
-	sink.AddCounter("mount_metadata_hits_total", "Reads of fragments that a lease answered.", int64(counts.MetadataHits))
-	sink.AddCounter("mount_metadata_misses_total", "Reads of fragments that needed a request.", int64(counts.MetadataMisses))
-	sink.AddCounter("mount_block_hits_total", "Reads of large files that the mount's cache answered.", int64(counts.BlockHits))
-	sink.AddCounter("mount_block_misses_total", "Reads of large files that needed a request.", int64(counts.BlockMisses))
-	sink.AddCounter("mount_refusals_total", "Requests that failed with EHOSTUNREACH.", int64(mounted.GetConnection().GetRefusalCount()))
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -57,6 +58,11 @@ func followRedirects(ctx context.Context, path string, message request, report f
 		}
 		message.Path = []byte(relativePath)
 		final, err := exchangeMessages(ctx, mount, message, report)
+		for err == nil && final.Errno == errnoRepeat && clock.SleepFor(ctx, repetitionDelay) == nil {
+			if final, err = exchangeMessages(ctx, mount, message, report); err != nil { // The old process has closed its socket.
+				final, err = exchangeMessages(ctx, mount, message, report)
+			}
+		}
 		switch {
 		case ctx.Err() != nil && (!message.waitsAfterInterruption() || final.Redirect != nil):
 			return nil, ctx.Err()

@@ -50,6 +50,7 @@ type Server struct {
 	// mutex guards connectionCounts, which is indexed by user.
 	mutex            sync.Mutex
 	connectionCounts map[uint32]int
+	calls            callTable
 }
 
 // Call is one control call in progress.
@@ -175,6 +176,11 @@ func (server *Server) serveConnection(ctx context.Context, connection *net.UnixC
 		send(response{Error: err.Error()})
 		return
 	}
+	if !server.calls.beginCall(message.Method) {
+		send(response{Error: "another process is taking the mount over", Errno: errnoRepeat})
+		return
+	}
+	defer server.calls.finishCall(message.Method)
 	handlerCtx, interruptHandler := context.WithCancel(ctx)
 	defer interruptHandler()
 	go func() {

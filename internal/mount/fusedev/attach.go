@@ -212,3 +212,19 @@ func runHelper(helper *exec.Cmd) error {
 	}
 	return nil
 }
+
+// DescribeMount returns the canonical forms of mountPoint and of options.Flags. It sends no request to a mount.
+func DescribeMount(mountPoint string, options Options) (resolved string, flagNames []string, err error) {
+	flags, err := checkOptions(options)
+	if err != nil {
+		return "", nil, err
+	}
+	for name, option := range mountFlags {
+		if option.isSet && flags&option.flag != 0 {
+			flagNames = append(flagNames, name)
+		}
+	}
+	slices.Sort(flagNames)
+	resolved, err = resolveMountPoint(mountPoint)
+	return resolved, flagNames, err
+}

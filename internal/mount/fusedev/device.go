@@ -73,6 +73,10 @@ type Device struct {
 	relayDescriptor int
 	background      backgroundCounts
 	mountClone      mountClone
+	postponed       postponedRequests
+	// inheritedDescriptors are those of inheritedFiles, which have the requests that a predecessor has postponed.
+	inheritedFiles       []*os.File
+	inheritedDescriptors []int
 	// useCount counts the calls of useDescriptor in progress.
 	useCount                     atomic.Int32
 	isClosed, hasRejectedRequest atomic.Bool
@@ -206,6 +210,10 @@ func (device *Device) Close() error {
 	for _, clone := range device.cloneFiles[:len(device.clones)] {
 		err = errors.Join(err, clone.Close())
 	}
+	for _, file := range device.inheritedFiles {
+		err = errors.Join(err, file.Close())
+	}
+	device.inheritedFiles = nil
 	if device.clones != nil && device.relay != nil {
 		err = errors.Join(err, device.relay.closeFiles())
 	}

@@ -310,7 +310,7 @@ func (relay *Relay) takeRequests() {
 
 // takeRequest requires mutex.
 func (relay *Relay) takeRequest() error {
-	server, offset := relay.server, relayHeaderSize+relay.takenLength.Load()
+	offset := relayHeaderSize + relay.takenLength.Load()
 	var header fuse.InHeader
 	if _, err := relay.queue.ReadAt(getBytes(&header), offset); err != nil {
 		return err
@@ -320,12 +320,19 @@ func (relay *Relay) takeRequest() error {
 		return err
 	}
 	defer relay.takenLength.Add(int64(len(message)))
+	relay.startRequest(int(relay.device.Fd()), message)
+	return nil
+}
+
+// startRequest serves a message that no worker has just read. It requires mutex.
+func (relay *Relay) startRequest(descriptor int, message []byte) {
+	server := relay.server
 	taker := &worker{server: server}
 	request := &taker.request
-	*request = Request{descriptor: int(relay.device.Fd()), worker: taker, output: make([]byte, outHeaderSize)}
+	*request = Request{descriptor: descriptor, worker: taker, output: make([]byte, outHeaderSize)}
 	if request.setInput(message); request.Opcode == opReference {
 		relay.takeReference(request)
-		return nil
+		return
 	}
 	if server.device.writeBacks.recordRequest(request); mayBeBackground(request.Opcode) {
 		server.device.background.received.Add(1)
@@ -333,7 +340,7 @@ func (relay *Relay) takeRequest() error {
 	if request.isAnswered = isWriteBack(request); request.isAnswered {
 		defer server.device.background.answered.Add(1)
 		_ = server.handle(request)
-		return nil
+		return
 	}
 	taker.order.phase.Add(1)
 	taker.order.publishRequest(request)
@@ -349,7 +356,6 @@ func (relay *Relay) takeRequest() error {
 		}
 		taker.dispatchRequest()
 	})
-	return nil
 }
 
 // excludeRelay takes all relayed requests, and keeps further ones in the device until allowRelay, or until the relay has cancelled

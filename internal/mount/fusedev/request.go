@@ -123,6 +123,7 @@ func (request *Request) Detach(wait func(context.Context) syscall.Errno) {
 	request.isAnswered = true
 	request.worker.readerCount.Add(1)
 	server, descriptor, unique := request.worker.server, request.descriptor, request.Unique
+	message := slices.Clone(request.input)
 	ctx, cancel := context.WithCancel(server.ctx)
 	server.interrupts.addRequest(unique, cancel)
 	server.goroutines.Go(func() {
@@ -131,7 +132,10 @@ func (request *Request) Detach(wait func(context.Context) syscall.Errno) {
 		if errno == syscall.EINTR && server.ctx.Err() != nil { // Without a signal, the kernel would return its internal ERESTARTSYS.
 			errno = syscall.ENOTCONN
 		}
-		server.interrupts.removeRequest(unique)
+		if server.interrupts.removeRequest(unique); errno == Postponed {
+			server.postponeRequest(&postponedRequest{message, descriptor, ctx.Err() != nil && server.ctx.Err() == nil})
+			return
+		}
 		_, err := unix.Write(descriptor, getBytes(&fuse.OutHeader{Length: uint32(outHeaderSize), Status: -int32(errno), Unique: unique}))
 		server.checkReply(err)
 	})

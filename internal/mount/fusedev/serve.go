@@ -102,9 +102,13 @@ func (device *Device) Serve(ctx context.Context, handle Handler) error {
 	}
 	server.ctx, server.stop = context.WithCancelCause(ctx)
 	device.relay.serveQueue(server, stopEvent)
+	device.ResumeRequests()
 	server.addReader()
-	<-server.ctx.Done()
-	go device.rejectRequests(rejectionClone)
+	if <-server.ctx.Done(); isSuspended(server.ctx) {
+		_ = unix.Close(rejectionClone) // The device reports no failure.
+	} else {
+		go device.rejectRequests(rejectionClone)
+	}
 	if _, err := stopFile.Write(getBytes(new(uint64(1)))); err != nil {
 		return err
 	}
@@ -154,6 +158,7 @@ func (worker *worker) dispatchRequest() {
 	case opInterrupt:
 		input, _ := ParseInput[fuse.InterruptIn](request)
 		worker.interrupts.interruptRequest(input.Unique)
+		worker.device.postponed.recordInterrupt(input.Unique)
 	case OpForget, OpBatchForget: // These have no reply, and their handlers do not block.
 		_ = worker.handle(request)
 	default:
@@ -186,6 +191,10 @@ func (worker *worker) answerRequest(request *Request) {
 	errno := handle(request)
 	if request.Opcode != OpRead {
 		worker.order.finishRequest()
+	}
+	if errno == Postponed {
+		worker.postponeHandledRequest()
+		return
 	}
 	if errno != 0 {
 		request.TruncateOutput(0)

@@ -128,7 +128,7 @@ func runDaemon(mountPoint string) error {
 	daemon := &Daemon{Device: mount.device, isDelayed: make(chan struct{}, 1), isReleased: make(chan struct{}, 1)}
 	mount.cache = kernelcache.New(daemon, slog.Default())
 	mount.createLookahead()
-	if err := mount.startWatchdog(mountPoint); err != nil {
+	if err := mount.startWatchdog(mountPoint, false); err != nil {
 		return err
 	}
 	daemon.backend = &memoryBackend{invalidator: mount.cache, names: map[string]uint64{}, files: map[uint64]*memoryFile{}, leased: map[uint64]bool{}, expiries: map[uint64]clock.Instant{}}

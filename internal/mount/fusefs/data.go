@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"errors"
 	"syscall"
 	"time"
 
@@ -54,7 +55,7 @@ func (fs *fileSystem) readFile(request request) error {
 		request.TruncateOutput(length)
 		fs.cache.PublishSize(request.id, 0)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, kernelcache.ErrDrained) {
 		fs.refusalLogs.Do(func() {
 			fs.logger.Warn("cannot read a page: a mapping of it gets SIGBUS, and sendfile fails", "file", fragment.Format(request.id), "offset", input.Offset, "error", err)
 		})

@@ -57,6 +57,7 @@ type fileSystem struct {
 	checkSquashedAccess AccessCheck
 	serveOtherXattr     XattrHandler
 	requestCount        atomic.Int64
+	gate                requestGate
 }
 
 // request is a FUSE request with the fragment that it addresses.
@@ -123,14 +124,19 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 		mappings:   writeback.New(pageCache{mount.cache, mount.device}, writeback.DefaultMaxQueuedBytes),
 		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(), journals: newJournalChecks(),
 	}
-	if mount.WaitsForHeal {
+	if fs.gate.openGate(); mount.WaitsForHeal {
 		fs.waits = new(healWaits)
 	}
-	fs.device.SetRetainedEntry(fs.internalNames.directoryName, func(rootPath string) (int, error) { return fs.internalNames.openDirectory(rootPath, unix.O_PATH) })
+	fs.setInternalDirectory(fs.internalNames.directoryName)
 	fs.prober, fs.hasStrictStat = newNameProber(fs), mount.HasStrictStat
 	fs.cache.SetNameProber(fs.prober)
 	fs.cache.SetBackend(cacheBackend{backend, fs})
 	return fs
+}
+
+func (fs *fileSystem) setInternalDirectory(name string) {
+	fs.internalNames.directoryName = name
+	fs.device.SetRetainedEntry(name, func(rootPath string) (int, error) { return fs.internalNames.openDirectory(rootPath, unix.O_PATH) })
 }
 
 func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
@@ -160,6 +166,9 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	}
 	fs.checkSplitWriteEnd(request)
 	err = fs.serveByPolicy(request, operation.serve)
+	if errors.Is(err, kernelcache.ErrDrained) {
+		return fusedev.Postponed
+	}
 	errno := fs.journals.convertReadError(request, err)
 	if errno == syscall.EHOSTUNREACH && fs.internalNames.isRootSearch(request) {
 		return volume.GetErrno(fs.serveRootSearch(request))

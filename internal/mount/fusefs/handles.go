@@ -60,3 +60,35 @@ func (table *handleTable[State]) addNodeIDs(isOpen map[uint64]bool) {
 		stripe.mutex.Unlock()
 	}
 }
+
+// iterateHandles yields each handle with its node ID and its state. No other method may overlap it.
+func (table *handleTable[State]) iterateHandles(yield func(handle, nodeID uint64, state *State)) {
+	for stripeIndex := range table {
+		for index, nodeID := range table[stripeIndex].nodeIDs {
+			if nodeID != 0 {
+				yield(uint64(index*handleStripeCount+stripeIndex), nodeID, table[stripeIndex].states[index])
+			}
+		}
+	}
+}
+
+// importHandle is addHandle for a given handle. No other method may overlap it, and finishImport must follow the last one.
+func (table *handleTable[State]) importHandle(handle, nodeID uint64) *State {
+	stripe, index := &table[handle%handleStripeCount], int(handle/handleStripeCount)
+	for len(stripe.states) <= index {
+		stripe.states, stripe.nodeIDs = append(stripe.states, new(State)), append(stripe.nodeIDs, 0)
+	}
+	stripe.nodeIDs[index] = nodeID
+	return stripe.states[index]
+}
+
+func (table *handleTable[State]) finishImport() {
+	for stripeIndex := range table {
+		stripe := &table[stripeIndex]
+		for index, nodeID := range stripe.nodeIDs {
+			if nodeID == 0 {
+				stripe.freeIndexes = append(stripe.freeIndexes, index)
+			}
+		}
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
-	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -56,9 +55,7 @@ func (fs *fileSystem) waitForLock(request request) error {
 		return err
 	}
 	source := request.getLockSource(handle)
-	request.Detach(func(ctx context.Context) syscall.Errno {
-		return volume.GetErrno(fs.changeLock(ctx, source, lock, true))
-	})
+	fs.gate.detachLockWait(request, func(ctx context.Context) error { return fs.changeLock(ctx, source, lock, true) })
 	return nil
 }
 

@@ -78,6 +78,9 @@ type Mount struct {
 	logger    *slog.Logger
 	// served is nil before Serve.
 	served atomic.Pointer[fileSystem]
+	// inherited is nil without Import. Suspend closes suspended.
+	inherited *fileSystem
+	suspended chan struct{}
 }
 
 // Attach mounts at mountPoint. Serve must follow: until then, calls on the mount block. The program must have
@@ -88,9 +91,14 @@ func Attach(mountPoint string, options fusedev.Options, logger *slog.Logger) (*M
 	if err != nil {
 		return nil, fmt.Errorf("mount at %q: %w", mountPoint, err)
 	}
-	mount := &Mount{device: device, cache: kernelcache.New(device, logger), logger: logger}
+	return newMount(device, mountPoint, false, logger)
+}
+
+// newMount takes over device. isStandby is that of watchdog.Start.
+func newMount(device *fusedev.Device, mountPoint string, isStandby bool, logger *slog.Logger) (*Mount, error) {
+	mount := &Mount{device: device, cache: kernelcache.New(device, logger), logger: logger, suspended: make(chan struct{})}
 	mount.createLookahead()
-	if err := mount.startWatchdog(mountPoint); err != nil {
+	if err := mount.startWatchdog(mountPoint, isStandby); err != nil {
 		return nil, errors.Join(err, device.CancelMount())
 	}
 	return mount, nil
@@ -106,8 +114,8 @@ func (mount *Mount) createLookahead() {
 	mount.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: mount.device.UseOwnMount, GetPath: mount.cache.GetKernelPath, GetCachedPath: getCachedPath})
 }
 
-func (mount *Mount) startWatchdog(mountPoint string) (err error) {
-	if mount.watchdog, err = watchdog.Start(mount.device, mountPoint, kernelcache.SizeMarker, mount.logger); err == nil {
+func (mount *Mount) startWatchdog(mountPoint string, isStandby bool) (err error) {
+	if mount.watchdog, err = watchdog.Start(mount.device, mountPoint, kernelcache.SizeMarker, isStandby, mount.logger); err == nil {
 		mount.cache.SetWatchdog(mount.watchdog.Table)
 	}
 	return err
@@ -150,6 +158,7 @@ func (mount *Mount) chooseReadPolicy() cachePolicy {
 // Serve answers the kernel's requests until the file system is unmounted, or until ctx ends. It never unmounts, so the
 // mount point then fails each call with ENOTCONN instead of showing the local directory below it.
 // It fails if the kernel does not let it set file sizes. After it returns, the kernel serves nothing from its caches.
+// After Suspend, it returns fusedev.ErrSuspended, and Export must follow.
 func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 	if !mount.HasCachedReads && !mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP) {
 		mount.logger.Warn("mmap with MAP_SHARED fails with ENODEV before Linux 6.6; --cached-reads allows it on read-only descriptors")
@@ -158,21 +167,29 @@ func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 		mount.logger.Info("an asynchronous call whose buffers touch more pages than the kernel's limit is not atomic; from Linux 6.13, raise fs.fuse.max_pages_limit",
 			"limit", limit, "required", fusedev.WholeTransferPageCount)
 	}
-	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	serving, stopServing := context.WithCancelCause(context.WithoutCancel(ctx))
 	var group errgroup.Group
-	fs := newFileSystem(mount, backend)
+	fs := mount.inherited
+	if fs == nil {
+		fs = newFileSystem(mount, backend)
+	} else {
+		mount.activateInherited()
+	}
 	mount.served.Store(fs)
 	group.Go(func() error {
-		defer stopServing()
-		return mount.device.Serve(serving, fs.serveRequest)
+		defer stopServing(nil)
+		return mount.device.Serve(serving, fs.serveThroughGate)
 	})
 	group.Go(func() error {
-		defer stopServing()
+		defer stopServing(nil)
 		return mount.cache.WatchSuspend(serving)
 	})
 	go fs.watchOwners(serving)
 	probeFailure := make(chan error, 1)
 	go func() {
+		if mount.inherited != nil { // The predecessor has done that.
+			return
+		}
 		if err := fs.checkKernel(serving); err != nil {
 			probeFailure <- err
 		}
@@ -182,6 +199,9 @@ func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 	case <-ctx.Done():
 	case <-serving.Done():
 	case probeErr = <-probeFailure:
+	case <-mount.suspended:
+		stopServing(fusedev.ErrSuspended)
+		return errors.Join(group.Wait(), fusedev.ErrSuspended)
 	}
 	// All calls are served until all fail. A program that could still remove files but open none would take those for absent.
 	for deadline := time.Now().Add(drainTimeout); serving.Err() == nil && fs.hasOpenFiles() && time.Now().Before(deadline); {
@@ -189,7 +209,7 @@ func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 	}
 	if serving.Err() == nil {
 		mount.cache.Disable()
-		stopServing()
+		stopServing(nil)
 	}
 	// The kernel has written stores back whose patches may still wait for the write lease.
 	return errors.Join(probeErr, group.Wait(), mount.device.Close(), mount.watchdog.Stop(), fs.mappings.WaitForAllStores())

@@ -80,7 +80,7 @@ func (cache *Cache) holdAppends(file uint64, admitHold func(*pageState) bool, ti
 	var isNew bool
 	cache.updateNode(file, func(node *node) {
 		state := &node.pages.restoration.holds
-		if cache.isDisabled.Load() || !admitHold(&node.pages) {
+		if cache.isStopping() || !admitHold(&node.pages) {
 			return
 		}
 		if state.current == nil && !cache.slots.tryAcquireHold() {

@@ -42,6 +42,8 @@ type Cache struct {
 	invalidationCount  atomic.Uint64
 	hasDirectoryRecall atomic.Bool
 	isDisabled         atomic.Bool
+	// drainPhase is 0 outside a drain (drain.go).
+	drainPhase atomic.Int32
 	// aliasTargets maps each alias in stripes to its fragment ID. aliasCount numbers new aliases.
 	aliasTargets sync.Map
 	aliasCount   atomic.Uint64

@@ -70,7 +70,7 @@ func getLeaseExpiry(attributes *volume.Attributes) clock.Instant {
 // checked before expiry. The caller holds the stripe's lock.
 func (cache *Cache) extendCover(file uint64, pages *pageState, expiry clock.Instant, invalidationCount uint64) bool {
 	now := getLeaseTime()
-	if expiry.Sub(now) <= expiryMargin || pages.revocationCount > 0 || pages.recallCount > invalidationCount {
+	if expiry.Sub(now) <= expiryMargin || pages.revocationCount > 0 || pages.recallCount > invalidationCount || cache.drainPhase.Load() >= drainPages {
 		return false
 	}
 	usableExpiry := pages.getUsableExpiry(max(pages.expiry, expiry))
@@ -110,8 +110,10 @@ func (cache *Cache) checkLease(file uint64, checkAt clock.Instant) (mustRevoke b
 // revokeFile returns once the kernel uses none of the attributes, pages or size of file that it has now.
 // Once IsDropUrgent, it waits for no lease and for no request to another machine.
 func (cache *Cache) revokeFile(file uint64) {
+	var isFrozen bool
 	pages := cache.updatePages(file, func(node *node) {
-		if pages := &node.pages; node.openCount > 0 {
+		isFrozen = cache.isFrozen()
+		if pages := &node.pages; node.openCount > 0 && !isFrozen {
 			pages.recalledExpiry, pages.expiry = max(pages.recalledExpiry, pages.expiry), 0
 			pages.revocationCount++
 			pages.waitingCount++
@@ -119,7 +121,7 @@ func (cache *Cache) revokeFile(file uint64) {
 			node.openCount++ // The state must outlive a concurrent close.
 		}
 	})
-	if pages == nil {
+	if pages == nil || isFrozen {
 		cache.invalidateAttributes(file)
 		return
 	}
@@ -196,6 +198,9 @@ func (wait *leaseWait) waitForLease(ctx context.Context, wakeup <-chan struct{})
 // requestLease returns when the request should be tried again.
 func (wait *leaseWait) requestLease(ctx context.Context) error {
 	cache := wait.cache
+	if cache.drainPhase.Load() >= drainPages {
+		return wait.waitForDrain()
+	}
 	if cache.isDisabled.Load() {
 		return fmt.Errorf("the mount has stopped while a request waited for a lease on file %s: %w", fragment.Format(wait.file), syscall.ENOTCONN)
 	}

@@ -74,8 +74,9 @@ func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, r
 		}
 		if err != nil {
 			cache.updateNode(file, func(node *node) {
-				node.pages.removeFill(current)
-				node.pages.recordRefusal(current, thread, err)
+				if node.pages.removeFill(current); !errors.Is(err, ErrDrained) {
+					node.pages.recordRefusal(current, thread, err)
+				}
 			})
 		}
 		return length, err

@@ -36,7 +36,7 @@ func (cache *Cache) startLockBarrier(file uint64) {
 	var ticket coherence.LockTicket
 	cache.updateNode(file, func(node *node) {
 		pages, hold := &node.pages, node.pages.restoration.holds.current
-		isNeeded = pages.kernel.HasFormerSizes() && !pages.size.hasBarrier && !cache.isDisabled.Load()
+		isNeeded = pages.kernel.HasFormerSizes() && !pages.size.hasBarrier && !cache.isStopping()
 		if isNeeded {
 			pages.size.hasBarrier, ticket = true, pages.kernel.GetLockTicket()
 			isLocked = pages.hasLockedChange() || pages.restoration.guardCount > 0 || hold != nil && hold.isTaken

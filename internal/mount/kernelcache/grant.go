@@ -122,7 +122,7 @@ func (grant *Grant) Revoke() {
 
 // extendValidity returns the timeout for leaseExpiry, and adds it to current. The caller holds the lock of stripe.
 func (grant *Grant) extendValidity(stripe *stripe, current *validity, leaseExpiry clock.Instant, maxValidity time.Duration) time.Duration {
-	if leaseExpiry == 0 || stripe.lastInvalidation > grant.invalidationCount || grant.cache.isDisabled.Load() {
+	if leaseExpiry == 0 || stripe.lastInvalidation > grant.invalidationCount || grant.cache.isDisabled.Load() || grant.cache.drainPhase.Load() != 0 {
 		return 0
 	}
 	if grant.leaseNow == 0 {

@@ -23,7 +23,7 @@ import (
 func (cache *Cache) hasLockedAppender(file uint64) bool {
 	var hasAppenders bool
 	cache.updateNode(file, func(node *node) { hasAppenders = node.pages.hasMarkableAppender() })
-	return hasAppenders && !cache.isDisabled.Load() && cache.backend.HasExclusiveLock(file)
+	return hasAppenders && !cache.isStopping() && cache.backend.HasExclusiveLock(file)
 }
 
 func (pages *pageState) hasMarkableAppender() bool {

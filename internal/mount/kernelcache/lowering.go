@@ -164,7 +164,8 @@ func (cache *Cache) finishLookups(file uint64) {
 	cache.waitWhile(file, lookupTimeout, func(pages *pageState) bool {
 		size := &pages.size
 		// The next holder of the lock can be waiting for this recall, with a request that is not recorded.
-		isRecent := pages.kernel.HasAttributeChange() || pages.getFillTime() != 0 && pages.isTruncatedWithin(resizeTimeout)
+		// In a drain, that request is postponed, and WaitForSizeStores has followed the truncation instead.
+		isRecent := pages.kernel.HasAttributeChange() || pages.getFillTime() != 0 && pages.isTruncatedWithin(resizeTimeout) && cache.drainPhase.Load() < drainPages
 		pendingResize := pages.kernel.GetPendingResize()
 		isResizing := pendingResize != 0 && (isRecent || len(pages.fills) > 0)
 		if isResizing && awaitedResize != pendingResize {

@@ -60,7 +60,7 @@ func (cache *Cache) outdateSize(file uint64, pages *pageState) {
 // scheduleRestoration replaces the marker or the old size of file soon, if an append can use it. The caller holds the stripe's lock.
 func (cache *Cache) scheduleRestoration(file uint64, pages *pageState) {
 	state := &pages.restoration
-	if state.isScheduled || !pages.needsRestoration() || cache.isDisabled.Load() {
+	if state.isScheduled || !pages.needsRestoration() || cache.isStopping() {
 		return
 	}
 	if getNow() > state.attemptedAt.addDuration(contentionDuration) {
@@ -195,7 +195,7 @@ func (grant *Grant) addAppender(attributes *volume.Attributes, isCreated bool) {
 func (cache *Cache) checkAppenderLease(file uint64) {
 	var hasAppenders bool
 	cache.updateNode(file, func(node *node) {
-		hasAppenders = node.pages.restoration.appenderCount > 0 && !cache.isDisabled.Load()
+		hasAppenders = node.pages.restoration.appenderCount > 0 && !cache.isStopping()
 		node.pages.restoration.hasLeaseCheck = hasAppenders
 	})
 	if !hasAppenders {

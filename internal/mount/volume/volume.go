@@ -124,6 +124,13 @@ type Volume struct {
 
 // New returns a Volume with a new mount ID. It sends nothing until its first use.
 func New(config Config) *Volume {
+	volume := newVolume(config, nil)
+	volume.Start()
+	return volume
+}
+
+// newVolume continues the session inherited, unless that is nil.
+func newVolume(config Config, inherited *pb.SessionState) *Volume {
 	config.MetadataCacheBytes = min(cmp.Or(config.MetadataCacheBytes, DefaultMetadataCacheBytes), maxMetadataCacheBytes)
 	config.BlockCacheBytes = min(cmp.Or(config.BlockCacheBytes, DefaultBlockCacheBytes), maxBlockCacheBytes)
 	config.DirtyBytes = cmp.Or(config.DirtyBytes, DefaultDirtyBytes)
@@ -137,12 +144,15 @@ func New(config Config) *Volume {
 	volume.background, volume.stopBackground = context.WithCancelCause(context.Background())
 	volume.usage.recentFiles = make([]atomic.Uint64, max(config.MetadataCacheBytes/cacheBytesPerRecentFile, 1))
 	volume.blocks = blockcache.New(volume.background, extentSource{volume}, config.BlockCacheBytes)
-	volume.session = config.Connection.NewSession(sessionHandler{config.Invalidator, volume}, config.MetadataCacheBytes)
+	if handler := (sessionHandler{config.Invalidator, volume}); inherited == nil {
+		volume.session = config.Connection.NewSession(handler, config.MetadataCacheBytes)
+	} else {
+		volume.session = config.Connection.InheritSession(inherited, handler, config.MetadataCacheBytes)
+	}
 	volume.prefetcher = prefetch.New(prefetchSource{volume}, prefetch.Config{
 		Site: volume.GetSite(), MetadataCacheBytes: config.MetadataCacheBytes, BlockCacheBytes: config.BlockCacheBytes,
 		NameReplayer: volume.newNameReplayer(),
 	})
-	volume.session.Start()
 	return volume
 }
 

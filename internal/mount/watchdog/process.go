@@ -58,6 +58,9 @@ func runWatchdog(memory *sharedMemory, device *fusedev.Device, relay *fusedev.Re
 		case <-time.After(clock.GetTimerDuration(min(nextDeadline.Sub(clock.Now()), scanInterval))):
 		}
 	}
+	if memory.isStandby.Load() {
+		os.Exit(0)
+	}
 	// Each request must end: a READ keeps its pages locked, and a dirty page is written back before it is dropped.
 	go device.FailRequests()
 	watcher.relayMutex.Lock()

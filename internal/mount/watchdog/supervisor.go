@@ -45,10 +45,12 @@ type Supervisor struct {
 }
 
 // Start returns once the watchdog of a mount is ready. sizeMarker is the size that a file gets without a lease. mountPoint only labels the process.
-func Start(device *fusedev.Device, mountPoint string, sizeMarker uint64, logger *slog.Logger) (_ *Supervisor, err error) {
+// isStandby is the initial value of SetStandby.
+func Start(device *fusedev.Device, mountPoint string, sizeMarker uint64, isStandby bool, logger *slog.Logger) (_ *Supervisor, err error) {
 	supervisor := &Supervisor{device: device, mountPoint: mountPoint, logger: logger, stopping: make(chan struct{}), stopped: make(chan struct{})}
 	device.GetRelay().KillProcess = supervisor.killProcess
 	if supervisor.Table, err = newTable(sizeMarker, supervisor.killProcess); err == nil {
+		supervisor.SetStandby(isStandby)
 		started := make(chan error)
 		go supervisor.superviseProcess(started)
 		err = <-started
@@ -129,6 +131,12 @@ func (supervisor *Supervisor) forwardStop(process *os.Process, exited <-chan str
 		_ = process.Signal(stopSignal) // It fails only if the process has exited.
 	case <-exited:
 	}
+}
+
+// SetStandby makes the watchdog exit with its mount process, and leave the requests to another one that shares the connection.
+// No slot may be armed meanwhile.
+func (supervisor *Supervisor) SetStandby(isStandby bool) {
+	supervisor.Table.memory.isStandby.Store(isStandby)
 }
 
 // Stop follows the closing of the device. The connection ends with the watchdog, for which Stop waits.

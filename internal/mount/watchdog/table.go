@@ -55,6 +55,8 @@ type sharedMemory struct {
 	sizeMarker uint64
 	// isDeviceClosed states that the mount process lives, but has no descriptor of the device.
 	isDeviceClosed atomic.Bool
+	// isStandby is that of Supervisor.SetStandby.
+	isStandby atomic.Bool
 	// exitCommand has the arguments from Supervisor.SetExitCommand, separated by NUL, in its first exitCommandLength bytes.
 	exitCommand       [maxExitCommandLength]byte
 	exitCommandLength atomic.Uint32

@@ -42,7 +42,7 @@ type Handler interface {
 // Config identifies a Session.
 type Config struct {
 	Site, ShardCount uint32
-	// Mount is not 0, and was never used before. Only that of a relay is above lease.MaxMountID.
+	// Mount is not 0, and was never used before unless Import follows. Only that of a relay is above lease.MaxMountID.
 	Mount uint64
 	// CacheBytes bounds the cached fragments.
 	CacheBytes int
@@ -62,8 +62,10 @@ type Session struct {
 	// shards is indexed by shard number. An element is nil until its first use.
 	shards        []atomic.Pointer[shard]
 	lastRequestID atomic.Uint64
-	mutations     mutationTable
-	unsettled     unsettledTable
+	// lastInheritedRequestID is 0 without Import.
+	lastInheritedRequestID uint64
+	mutations              mutationTable
+	unsettled              unsettledTable
 
 	// isPolling is true while the timers run at pollInterval.
 	isPolling             atomic.Bool
@@ -109,6 +111,11 @@ func (session *Session) Close(newContext func() (context.Context, context.Cancel
 	for _, confirmed := range confirmations {
 		_ = session.env.Wait(context.Background(), confirmed) // The context never ends.
 	}
+	session.stopRequests()
+	return true
+}
+
+func (session *Session) stopRequests() {
 	session.isStopped.Store(true)
 	for shard := range session.iterateShards {
 		shard.mutex.Lock()
@@ -117,7 +124,6 @@ func (session *Session) Close(newContext func() (context.Context, context.Cancel
 		}
 		shard.mutex.Unlock()
 	}
-	return true
 }
 
 // MarkExited states that the ID of this new session is that of a process which has ended. The session then renews
@@ -261,6 +267,9 @@ func ValidateMessage(message *pb.Message, shardCount uint32) error {
 // Receive processes a message that has passed ValidateMessage. It never blocks.
 func (session *Session) Receive(sender Sender, message *pb.Message) {
 	if session.hasExited && (message.GetReply() == nil || message.GetReply().Session != 0 || message.From.GetNode() != 0) { // It was meant for the ended process.
+		return
+	}
+	if session.isReplyToPredecessor(message) {
 		return
 	}
 	switch body := message.Body.(type) {

@@ -19,7 +19,8 @@ def get_unit_command(simulation, key, mount_point):
     line = next((line for line in unit.splitlines() if line.startswith(f"{key}=")), "=true").split("=", 1)[1].lstrip("-")
     cluster_path, certificate_path = simulation.get_client_files("vancouver")
     for old, new in (("/usr/bin/roamfs", PROGRAM), ("/etc/roamfs/cluster.toml", cluster_path), ("/etc/roamfs/mount.pem", certificate_path),
-                     ("$ROAMFS_MOUNT_FLAGS", f"--log-file {simulation.work_directory}/mount.log"), ("%f", mount_point)):
+                     ("$ROAMFS_MOUNT_FLAGS", f"--log-file {simulation.work_directory}/mount.log"), ("%f", mount_point),
+                     ("/run/roamfs-mount-%i.pid", simulation.work_directory / "mount.pid")):
         line = line.replace(old, str(new))
     return shlex.split(line)
 

@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/guhl-pictures/roamfs/internal/base/atomicfile"
+	"github.com/guhl-pictures/roamfs/internal/mount/control"
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/fusefs"
+	"github.com/guhl-pictures/roamfs/internal/mount/remount"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/rpc/metrics"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
+)
+
+// mountProcess is a run of "roamfs mount".
+type mountProcess struct {
+	*mountOptions
+	mountPoint  string
+	credentials *pki.Credentials
+	connection  *session.Connection
+	logger      *slog.Logger
+	// fixedSettings is the result of listFixedSettings.
+	fixedSettings map[string]string
+	// served is nil until the mount exists. A takeover that fails after the export replaces it.
+	served atomic.Pointer[servedMount]
+}
+
+type servedMount struct {
+	attached    *fusefs.Mount
+	mounted     *volume.Volume
+	handovers   control.Handovers
+	isInherited bool
+}
+
+func (process *mountProcess) runProcess(ctx context.Context) (err error) {
+	if process.fixedSettings, err = process.listFixedSettings(); err != nil {
+		return fmt.Errorf("mount at %q: %w", process.mountPoint, err)
+	}
+	registry := metrics.NewRegistry(process.credentials)
+	registry.MustRegister(metrics.Collector(func(sink metrics.Sink) {
+		if served := process.served.Load(); served != nil {
+			collectMountMetrics(sink, served.attached, served.mounted)
+		}
+	}))
+	startMetrics := sync.OnceValues(func() (func(), error) { return process.serveMetrics(metrics.NewHandler(registry), process.logger) })
+	served, onStart, err := process.obtainMount(ctx, startMetrics)
+	if err != nil {
+		return err
+	}
+	for {
+		drained, err := process.serveMount(ctx, served, onStart)
+		if drained == nil {
+			return err
+		}
+		if served, err = process.transferMount(served, drained); err != nil {
+			return fmt.Errorf("continue after a failed takeover: %w", err)
+		}
+		if onStart = func() {}; served == nil {
+			if stopMetrics, err := startMetrics(); err == nil {
+				stopMetrics()
+			}
+			drained.successor.Close()
+			return nil
+		}
+	}
+}
+
+// obtainMount mounts or takes over. onStart must be called when the mount is served.
+func (process *mountProcess) obtainMount(ctx context.Context, startMetrics func() (func(), error)) (served *servedMount, onStart func(), err error) {
+	if process.isTakeover {
+		var predecessor *remount.Predecessor
+		if served, predecessor, err = process.takeOver(ctx); err != nil {
+			return nil, nil, fmt.Errorf("take over, which has left the mount as it was: %w", err)
+		}
+		return served, func() {
+			defer predecessor.Close()
+			predecessor.ReportStart()
+			if _, err := startMetrics(); err != nil {
+				process.logger.Error("cannot serve metrics", "error", err)
+			}
+		}, nil
+	}
+	if _, err := startMetrics(); err != nil {
+		return nil, nil, err
+	}
+	attached, err := fusefs.Attach(process.mountPoint, process.fuse, process.logger)
+	if err != nil {
+		return nil, nil, err
+	}
+	return process.newServedMount(attached, volume.New(process.getVolumeConfig(attached))), func() {}, nil
+}
+
+func (process *mountProcess) getVolumeConfig(attached *fusefs.Mount) volume.Config {
+	return volume.Config{
+		Connection: process.connection, MountPoint: process.mountPoint, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses,
+		ListReferenced: attached.ListReferenced, GetProcess: fusefs.GetProcess, NameCache: attached.GetNameCache(), WriteBackPages: attached.WriteBackPages,
+		MetadataCacheBytes: int(process.metadataCacheMiB) << 20, BlockCacheBytes: chooseBlockCacheBytes(process.blockCacheMiB, getMemoryBytes()),
+	}
+}
+
+func (process *mountProcess) newServedMount(attached *fusefs.Mount, mounted *volume.Volume) *servedMount {
+	served := &servedMount{attached: attached, mounted: mounted, handovers: make(control.Handovers)}
+	attached.HasStrictStat = process.hasStrictStat
+	attached.HasCachedReads, attached.AllowsUntraceableCallers = process.hasCachedReads, process.allowsUntraceableCallers
+	attached.WaitsForHeal = bool(process.onUnreachable)
+	attached.GetCachedPath, attached.ServeOtherXattr = mounted.GetCachedPath, served.handovers.ServeXattr
+	attached.SetExitCommand(process.getExitReportArguments(mounted.GetMountID()))
+	if mounted.HasRootSquash() {
+		attached.CheckSquashedAccess = mounted.CheckSquashedAccess
+	}
+	return served
+}
+
+// serveMount returns drained if a takeover has ended it. transferMount must then follow.
+func (process *mountProcess) serveMount(ctx context.Context, served *servedMount, onStart func()) (drained *drainedMount, err error) {
+	attached, mounted, connection := served.attached, served.mounted, process.connection
+	if process.served.Store(served); served.isInherited {
+		mounted.Start()
+	}
+	ctx, stop := context.WithCancel(ctx)
+	var controlServer sync.WaitGroup
+	listener, listenErr := control.Listen(attached.GetDeviceNumber())
+	if listenErr != nil {
+		stop() // Serve then returns.
+	} else {
+		server := control.NewServer(mounted, process.logger)
+		successors := registerTakeover(server)
+		controlServer.Go(func() { drained = process.awaitTakeover(ctx, served, server, successors) })
+		controlServer.Go(func() {
+			server.HasRootSquash, server.Handovers = mounted.HasRootSquash(), served.handovers
+			server.GetRequiredFormat = connection.GetRequiredFormat
+			control.RegisterAdmin(server, connection.GetAdminClient())
+			control.RegisterCacheCounts(server, mounted)
+			defer control.RegisterPlacement(ctx, server, mounted)()
+			server.Serve(ctx, listener, process.fuse.AllowOther)
+		})
+		go process.reportStart(onStart)
+	}
+	serveErr := attached.Serve(ctx, fusefs.VolumeBackend{Volume: mounted})
+	stop()
+	controlServer.Wait()
+	if errors.Is(serveErr, fusedev.ErrSuspended) {
+		return drained, nil
+	}
+	if drained != nil { // A signal or an unmount has overtaken it.
+		drained.cancelTakeover(errors.New("the mount has stopped"))
+	}
+
+	// The save takes as long as its link needs. A cut ends it with a refusal.
+	if err = mounted.Close(context.Background()); err != nil {
+		err = fmt.Errorf("save the buffered writes: %w", err)
+	}
+	process.logger.Info("stopped; unless it is unmounted, the mount point fails each call until the next mount")
+	return nil, errors.Join(listenErr, serveErr, err)
+}
+
+// reportStart writes the PID file before a predecessor exits, so that a service manager follows to this process.
+func (process *mountProcess) reportStart(onStart func()) {
+	if process.pidPath != "" {
+		if err := atomicfile.ReplaceContent(process.pidPath, fmt.Appendln(nil, os.Getpid())); err != nil {
+			process.logger.Error("cannot write --pid-file", "error", err)
+		}
+	}
+	onStart()
+	process.logger.Info("mounted", "site", process.connection.GetAdminClient().GetSiteName(process.connection.GetIdentity().Site))
+	reportStartup(nil)
+}
+
+func collectMountMetrics(sink metrics.Sink, attached *fusefs.Mount, mounted *volume.Volume) {
+	sink.AddCounter("mount_fuse_requests_total", "Requests that the kernel has sent.", attached.GetRequestCount())
+	sink.AddCounter("mount_wait_timeouts_total", "Waits for a lock of the kernel that only a timeout has ended.", attached.GetWaitTimeoutCount())
+	counts := mounted.GetCacheCounts()
+	sink.AddCounter("mount_metadata_hits_total", "Reads of fragments that a lease answered.", int64(counts.MetadataHits))
+	sink.AddCounter("mount_metadata_misses_total", "Reads of fragments that needed a request.", int64(counts.MetadataMisses))
+	sink.AddCounter("mount_block_hits_total", "Reads of large files that the mount's cache answered.", int64(counts.BlockHits))
+	sink.AddCounter("mount_block_misses_total", "Reads of large files that needed a request.", int64(counts.BlockMisses))
+	sink.AddCounter("mount_refusals_total", "Requests that failed with EHOSTUNREACH.", int64(mounted.GetConnection().GetRefusalCount()))
+}

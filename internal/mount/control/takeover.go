@@ -1,0 +1,81 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+)
+
+// Takeover asks a mount to connect to the socket of a new process (package remount), which it checks itself.
+const Takeover Method[TakeoverParameters, struct{}] = "takeover"
+
+// TakeoverParameters are those of Takeover.
+type TakeoverParameters struct {
+	SocketName string `json:"socket_name"`
+}
+
+const (
+	// errnoRepeat answers a call that has not begun, because the mount is being taken over. The command repeats it after repetitionDelay.
+	errnoRepeat     = syscall.ERESTART
+	repetitionDelay = 50 * time.Millisecond
+)
+
+// callTable counts the calls in progress by method.
+type callTable struct {
+	mutex       sync.Mutex
+	counts      map[string]int
+	isSuspended bool
+}
+
+// beginCall reports false during a suspension. Otherwise finishCall must follow.
+func (table *callTable) beginCall(method string) bool {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.counts == nil {
+		table.counts = map[string]int{}
+	}
+	if !table.isSuspended {
+		table.counts[method]++
+	}
+	return !table.isSuspended
+}
+
+func (table *callTable) finishCall(method string) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.counts[method]--; table.counts[method] == 0 {
+		delete(table.counts, method)
+	}
+}
+
+// setSuspended returns the methods in progress.
+func (table *callTable) setSuspended(isSuspended bool) []string {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.isSuspended = isSuspended
+	return slices.Sorted(maps.Keys(table.counts))
+}
+
+// SuspendCalls makes new commands wait until ResumeCalls, or until another process serves the mount. It returns when no call
+// is in progress, or fails when ctx ends.
+func (server *Server) SuspendCalls(ctx context.Context) error {
+	for {
+		methods := server.calls.setSuspended(true)
+		if len(methods) == 0 {
+			return nil
+		}
+		if clock.SleepFor(ctx, time.Millisecond) != nil {
+			return fmt.Errorf("roamfs commands are running on the mount (%s): wait for them, or interrupt them", strings.Join(methods, ", "))
+		}
+	}
+}
+
+// ResumeCalls is the inverse of SuspendCalls.
+func (server *Server) ResumeCalls() { server.calls.setSuspended(false) }
