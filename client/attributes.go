@@ -155,6 +155,7 @@ func (client *Client) checkXattrAccess(inode volume.Attributes, name string, acc
 	switch {
 	case !fragment.HasXattrNamespace(name):
 		return syscall.EOPNOTSUPP
+	case permission.IsACLXattr(name): // Anybody may read one, and the owner checks a change.
 	case isUnavailable && access == permission.Read:
 		return syscall.ENODATA
 	case isUnavailable, !isUserName && access == permission.Write && !permission.HasCapability(client.caller, unix.CAP_SYS_ADMIN):

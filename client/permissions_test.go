@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"math"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/client"
 	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 )
 
 func TestClientMakesTheChecksOfAKernel(t *testing.T) {
@@ -35,7 +37,7 @@ func TestClientMakesTheChecksOfAKernel(t *testing.T) {
 	for description, test := range map[string]struct{ err, expected error }{
 		"capabilities":       {user.SetXattr(ctx, "open/team/program", "security.capability", nil), syscall.EPERM},
 		"trusted attribute":  {user.SetXattr(ctx, "open/team/program", "trusted.name", nil), syscall.EPERM},
-		"access list":        {root.SetXattr(ctx, "open", "system.posix_acl_access", nil), syscall.EOPNOTSUPP},
+		"system namespace":   {root.SetXattr(ctx, "open", "system.nfs4_acl", nil), syscall.EOPNOTSUPP},
 		"NUL in attribute":   {root.SetXattr(ctx, "open", "user.a\x00", nil), syscall.EINVAL},
 		"oversized value":    {root.SetXattr(ctx, "open", "user.a", []byte(oversized)), syscall.E2BIG},
 		"oversized target":   {root.Symlink(ctx, oversized, "open/new"), syscall.ENAMETOOLONG},
@@ -60,4 +62,34 @@ func TestUserSealsOwnTreeInStickyDirectory(t *testing.T) {
 	requireSuccess(t, user.Unseal(ctx, "shot", nil))
 	requireSuccess(t, user.Seal(ctx, "shot", client.SealOptions{}))
 	requireSuccess(t, user.RemoveSealed(ctx, "shot"))
+}
+
+func TestClientAppliesAndInheritsACLs(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
+	root, named := dialSite(t, cluster, 1), dialWithOptions(t, cluster, 1, client.Options{User: &client.User{UID: 1000, GID: 1000}})
+	member := dialWithOptions(t, cluster, 1, client.Options{User: &client.User{UID: 1001, GID: 1001, Groups: []uint32{0}}})
+	acl := []byte(permission.EncodeACL(
+		permission.ACLEntry{Tag: permission.TagOwner, Access: 7}, permission.ACLEntry{Tag: permission.TagUser, ID: 1000, Access: 7},
+		permission.ACLEntry{Tag: permission.TagOwningGroup, Access: 1}, permission.ACLEntry{Tag: permission.TagMask, Access: 7}, permission.ACLEntry{Tag: permission.TagOther},
+	))
+	requireSuccess(t, errors.Join(
+		root.Mkdir(ctx, "shot", 0o700), root.SetXattr(ctx, "shot", permission.AccessACLXattr, acl), root.SetXattr(ctx, "shot", permission.DefaultACLXattr, acl),
+		root.WriteFile(ctx, "shot/scene", nil, 0o666), named.WriteFile(ctx, "shot/scene", []byte("text"), 0), named.WriteFile(ctx, "shot/own", nil, 0o666),
+		named.RemoveXattr(ctx, "shot/own", permission.AccessACLXattr),
+	))
+	if value, err := member.GetXattr(ctx, "shot", permission.DefaultACLXattr); err != nil || !bytes.Equal(value, acl) {
+		t.Errorf("the default ACL is %x (%v), expected %x", value, err, acl)
+	}
+	_, readErr := member.ReadFile(ctx, "shot/scene")
+	for description, test := range map[string]struct{ err, expected error }{
+		"read by the owning group":   {readErr, syscall.EACCES},
+		"create by the owning group": {member.WriteFile(ctx, "shot/new", nil, 0o666), syscall.EACCES},
+		"change by a named user":     {named.RemoveXattr(ctx, "shot", permission.AccessACLXattr), syscall.EPERM},
+		"default ACL of a file":      {root.SetXattr(ctx, "shot/scene", permission.DefaultACLXattr, acl), syscall.EACCES},
+		"truncated ACL":              {root.SetXattr(ctx, "shot", permission.AccessACLXattr, acl[:12]), syscall.EINVAL},
+	} {
+		if !errors.Is(test.err, test.expected) {
+			t.Errorf("%s returned %v, expected %v", description, test.err, test.expected)
+		}
+	}
 }

@@ -71,6 +71,8 @@ Each file has one decision or bug, with the options, their measurements and what
 - [A player beside a bulk reader, and a farm's launch](playback-and-launch.md)
 - [Repairing stale pointers after a heal](pointer-repair.md)
 - [Outside test suites and real applications](posix-suites.md)
+- [POSIX ACLs](posix-acls.md)
+- [Read-only machines, and mounts of one directory](restricted-machines.md)
 - [Prefetch](prefetch.md)
 - [Which files of /proc a handler may read](proc-locks.md)
 - [Independent promise check](promise-check.md)

@@ -200,6 +200,7 @@ func describeOutcome(t *testing.T, root string, results []error) string {
 				status.Size, status.Nlink = 0, 0
 			}
 			lines = append(lines, fmt.Sprintf("%s %o %d:%d %d %d", strings.TrimPrefix(path, root), status.Mode, status.Uid, status.Gid, status.Size, status.Nlink))
+			lines[len(lines)-1] += describeACLs(t, path)
 		}
 		return err
 	}))
@@ -242,13 +243,17 @@ func TestCallsMatchALocalDisk(t *testing.T) { compareWithLocalDisk(t, drawScenar
 func TestPathCallsMatchALocalDisk(t *testing.T) { compareWithLocalDisk(t, drawPathScenario, 305, 403) }
 
 func compareWithLocalDisk(t *testing.T, drawCalls func(seed uint64) (serial, concurrent []userCall), seeds ...uint64) {
+	for seed := range *differentialSeedCount {
+		seeds = append(seeds, seed)
+	}
+	compareSeeds(t, drawCalls, seeds)
+}
+
+func compareSeeds(t *testing.T, drawCalls func(seed uint64) (serial, concurrent []userCall), seeds []uint64) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can act as other users")
 	}
 	cluster := startNearbySites(t)
-	for seed := range *differentialSeedCount {
-		seeds = append(seeds, seed)
-	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			cluster.ResetHangTimeout()

@@ -90,7 +90,7 @@ With --cluster, each client is an instance of the Go client with its own cache.`
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Phase, "phase", workload.PhaseLoad, "prepare, load or final")
-	flags.StringVar(&options.Profile, "profile", workload.ProfileGeneral, "kind of client of the phase load: general, methods, locks, shared-locks, siblings, rwf-append, sealing, or mappings with --clients 1")
+	flags.StringVar(&options.Profile, "profile", workload.ProfileGeneral, "kind of client of the phase load: general, methods, locks, shared-locks, siblings, rwf-append, sealing, access, or mappings with --clients 1")
 	flags.StringVar(&worker.recordPath, "record", "", "record file to create")
 	flags.StringVar(&worker.mountPath, "mount", "", "mount point to use")
 	flags.BoolVar(&worker.hasCachedReads, "cached-reads", false, "the mount has --cached-reads, so a read that overlaps a write is atomic only per page")

@@ -15,7 +15,7 @@ import (
 type certIssueOptions struct {
 	clusterPath, authorityPath, outputPath string
 	roleName, siteName, name               string
-	hasRootSquash                          bool
+	hasRootSquash, isReadOnly              bool
 	validity                               time.Duration
 }
 
@@ -32,6 +32,7 @@ func newCertIssueCommand() *cobra.Command {
 		Long: `Write one PEM file, readable only by its owner, with a new key, its certificate and the
 authority's certificate. Print the serial number, which revoked_serials in the cluster file takes.`,
 		Example: `  roamfs cert issue --role mount --site tokyo --name workstation42 --root-squash
+  roamfs cert issue --role mount --site tokyo --name review-room --read-only
   roamfs cert issue --role node --name tokyo-4 --out certs/tokyo-4.pem`,
 		Args: cobra.NoArgs,
 		RunE: options.issueCertificate,
@@ -43,6 +44,7 @@ authority's certificate. Print the serial number, which revoked_serials in the c
 	flags.StringVar(&options.name, "name", "", "the holder's name in logs; for a node, its name in the cluster file")
 	flags.StringVar(&options.siteName, "site", "", "the holder's site; required for a mount")
 	flags.BoolVar(&options.hasRootSquash, "root-squash", false, "treat the mount's user 0 as an unprivileged user")
+	flags.BoolVar(&options.isReadOnly, "read-only", false, "make the nodes refuse each change through the mount")
 	flags.DurationVar(&options.validity, "validity", pki.DefaultValidity, "time until the certificate expires, in hours: 720h is 30 days")
 	flags.StringVar(&options.outputPath, "out", "", "`file` to create (default NAME.pem)")
 	markFlagsRequired(command, "role", "name")
@@ -83,8 +85,8 @@ func (o *certIssueOptions) buildIdentity(config *cluster.Config) (pki.Identity, 
 	if err = cmp.Or(err, cluster.CheckName("--name", o.name)); err != nil {
 		return pki.Identity{}, err
 	}
-	if o.hasRootSquash && role != pki.RoleMount {
-		return pki.Identity{}, errors.New("--root-squash applies only to --role mount")
+	if (o.hasRootSquash || o.isReadOnly) && role != pki.RoleMount {
+		return pki.Identity{}, errors.New("--root-squash and --read-only apply only to --role mount")
 	}
 	if role == pki.RoleNode {
 		node, site := config.GetNodeByName(o.name)
@@ -93,7 +95,7 @@ func (o *certIssueOptions) buildIdentity(config *cluster.Config) (pki.Identity, 
 		}
 		return getNodeIdentity(node, site), nil
 	}
-	identity := pki.Identity{Role: role, Name: o.name, RootSquash: o.hasRootSquash}
+	identity := pki.Identity{Role: role, Name: o.name, RootSquash: o.hasRootSquash, IsReadOnly: o.isReadOnly}
 	if site := config.GetSiteByName(o.siteName); site != nil {
 		identity.Site = site.Number
 	} else if role == pki.RoleMount || o.siteName != "" {

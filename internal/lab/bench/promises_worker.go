@@ -56,6 +56,7 @@ func (r *promisesRun) listLoadWorkers() []worker {
 	workers := r.listWorkers()
 	clientCounts := map[string]int{
 		workload.ProfileLocks: r.options.GroupCount, workload.ProfileSharedLocks: r.options.GroupCount, workload.ProfileAppendFlag: r.options.GroupCount, workload.ProfileSealing: r.options.GroupCount, workload.ProfileMappings: 1,
+		workload.ProfileAccess: r.options.GroupCount,
 	}
 	for _, profile := range workload.ListProfileNames() {
 		if profile != workload.ProfileGeneral && slices.Contains(r.options.Profiles, profile) {

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -92,6 +93,20 @@ func readMountView(mountPoint *os.File, process procfs.Thread, socketName string
 		view.rootID = status.Ino
 	}
 	return view, err
+}
+
+// Subdirectory is the directory that a mount shows. Path is clean, and starts at the root of the file system.
+type Subdirectory struct {
+	Path string
+	ID   uint64
+}
+
+// prependSubdirectory turns the kernel's paths, which start at shown, into those of a bind mount of that directory.
+func (view *mountView) prependSubdirectory(shown Subdirectory) {
+	view.root, view.rootID = filepath.Join(shown.Path, view.root), cmp.Or(view.rootID, shown.ID)
+	for index, nested := range view.nestedPaths {
+		view.nestedPaths[index] = filepath.Join(shown.Path, nested)
+	}
 }
 
 // getOuterPath returns the command's path for path, which starts at the root of the file system and is inside the mount.

@@ -73,7 +73,7 @@ func (call *Call) resolveSteps(ctx context.Context) ([]step, error) {
 		return nil, err
 	}
 	if id := call.mount.rootID; len(call.missingNames) > 0 || id != 0 && id != steps[len(steps)-1].inode.ID {
-		return nil, fmt.Errorf("the source of bind mount %q has been renamed or replaced: %w", call.mount.mountPoint, syscall.ESTALE)
+		return nil, fmt.Errorf("the directory that the mount %q shows has been renamed or replaced: %w", call.mount.mountPoint, syscall.ESTALE)
 	}
 	return call.walkPath(ctx, steps, call.path)
 }

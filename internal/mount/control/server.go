@@ -37,6 +37,8 @@ const (
 type Server struct {
 	// HasRootSquash, if set before Serve, applies root squash to each Call.Caller.
 	HasRootSquash bool
+	// Subdirectory must be set before Serve if the mount does not show the root.
+	Subdirectory Subdirectory
 	// Handovers, if set before Serve, has further connections.
 	Handovers Handovers
 	// GetRequiredFormat, which may be replaced before Serve, returns the format that a command must know. An older "fsck" would misread stored state.
@@ -234,6 +236,7 @@ func (server *Server) receiveRequest(connection *net.UnixConn, call *Call, proce
 		err = fmt.Errorf("the command has sent no descriptor of the mount point: %w", syscall.EACCES)
 	default:
 		call.mount, err = readMountView(mountPoint, process, server.socketName)
+		call.mount.prependSubdirectory(server.Subdirectory)
 	}
 	switch caller := call.Caller; {
 	case server.HasRootSquash:

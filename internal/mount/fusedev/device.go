@@ -36,6 +36,9 @@ type Options struct {
 	Source string
 	// AllowOther opens the mount to all users. See MayAllowOther.
 	AllowOther bool
+	// HasNoACLs makes the kernel check only modes, which saves its requests for the ACLs of other users' inodes. It is off because
+	// an ACL can then deny access but grant none. Set it where no ACLs are used (journal/posix-acls.md).
+	HasNoACLs bool
 	// Flags are options of mount(8), such as "ro". The defaults include nosuid and nodev.
 	Flags []string
 	// ReadAheadKiB, if not 0, replaces the kernel's 128 KiB, which only root may do. 2048 makes one thread

@@ -29,7 +29,11 @@ func (fs *fileSystem) checkRequestAccess(request request) error {
 		return nil
 	case request.hasRootSquash:
 		return fs.checkSquashedAccess(uninterruptible, request.getCaller(), request.id, access)
-	case fragment.IsSealed(request.id), request.Opcode == fusedev.OpOpen: // openFile has the attributes without another read.
+	case fragment.IsSealed(request.id):
+		if fs.device.HasCapability(fuse.CAP_POSIX_ACL) { // The kernel's check was complete, and nothing changes.
+			return nil
+		}
+	case request.Opcode == fusedev.OpOpen: // openFile has the attributes without another read.
 		return nil
 	}
 	attributes, err := fs.backend.GetPermissions(uninterruptible, request.id)
@@ -39,14 +43,15 @@ func (fs *fileSystem) checkRequestAccess(request request) error {
 	return request.checkAccess(&attributes, access)
 }
 
-// mayCacheNames reports whether names in the directory of request may get a timeout. The kernel lets root walk through
-// a cached name without a request, so under root squash they get one only if all users may search the directory.
+// mayCacheNames reports whether names in the directory of request may get a timeout. A walk through a cached name has only the
+// kernel's check, which knows no root squash, and with the option noacl no ACL. All users must then be able to search the directory.
 func (fs *fileSystem) mayCacheNames(request request) bool {
-	if !request.hasRootSquash {
+	if !request.hasRootSquash && fs.device.HasCapability(fuse.CAP_POSIX_ACL) {
 		return true
 	}
 	attributes, err := fs.backend.GetPermissions(uninterruptible, request.id)
-	return err == nil && attributes.GetPermissions().IsGrantedToEveryone(permission.Search)
+	isCheckedByKernel := !request.hasRootSquash && attributes.ACL == ""
+	return err == nil && (isCheckedByKernel || attributes.GetPermissions().IsGrantedToEveryone(permission.Search))
 }
 
 // checkAccess returns EACCES unless the thread of the request has access to the inode with attributes.

@@ -146,6 +146,9 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	}
 	operation, id := &operations[message.Opcode], fs.cache.GetFragmentID(message.NodeId)
 	request := request{message, id, fs.checkSquashedAccess != nil}
+	if isServed, err := fs.serveKnownACL(request); isServed {
+		return volume.GetErrno(err)
+	}
 	if fs.internalNames.isInternal(request) {
 		return volume.GetErrno(fs.internalNames.serveRequest(request))
 	}

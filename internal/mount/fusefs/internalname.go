@@ -89,17 +89,18 @@ func (names *internalNames) openDirectory(rootPath string, flags int) (descripto
 
 // isRootSearch reports whether request is the permission check of the root in a path walk to the directory.
 func (names *internalNames) isRootSearch(request request) bool {
-	if request.Opcode != fusedev.OpGetattr || request.NodeId != fuse.FUSE_ROOT_ID {
-		return false
-	}
-	_, isRegistered := names.threads.Load(request.Pid)
+	return request.Opcode == fusedev.OpGetattr && request.NodeId == fuse.FUSE_ROOT_ID && names.isRegistered(request.Pid)
+}
+
+func (names *internalNames) isRegistered(thread uint32) bool {
+	_, isRegistered := names.threads.Load(thread)
 	return isRegistered
 }
 
 // serveRootSearch follows a refusal. After the invalidation, the kernel ignores the reply, and checks the mode that it has.
 // It ignores the concurrent replies to other callers too, so this must not run while the root's owner answers.
 func (fs *fileSystem) serveRootSearch(request request) error {
-	fusedev.NewOutput[fuse.AttrOut](request.Request).Attr = fuse.Attr{Ino: fragment.RootID, Mode: syscall.S_IFDIR, Nlink: 2}
+	fusedev.NewOutput[fuse.AttrOut](request.Request).Attr = fuse.Attr{Ino: request.id, Mode: syscall.S_IFDIR, Nlink: 2}
 	return fs.device.InvalidateAttributes(fuse.FUSE_ROOT_ID)
 }
 

@@ -34,7 +34,7 @@ import (
 const capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLEL_DIROPS |
 	fuse.CAP_EXPLICIT_INVAL_DATA | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_CACHE_SYMLINKS |
 	fuse.CAP_READDIRPLUS | fuse.CAP_READDIRPLUS_AUTO | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS |
-	fuse.CAP_NO_EXPORT_SUPPORT
+	fuse.CAP_NO_EXPORT_SUPPORT | fuse.CAP_DONT_MASK
 
 // CachedReadCapabilities must be in the options of a mount with HasCachedReads. They take precedence over EXPLICIT_INVAL_DATA, and
 // make each read(2) revalidate expired attributes, so that it returns no old page while this process is paused.
@@ -86,7 +86,9 @@ type Mount struct {
 // Attach mounts at mountPoint. Serve must follow: until then, calls on the mount block. The program must have
 // called watchdog.RunIfRequested.
 func Attach(mountPoint string, options fusedev.Options, logger *slog.Logger) (*Mount, error) {
-	options.Capabilities |= capabilities
+	if options.Capabilities |= capabilities; !options.HasNoACLs {
+		options.Capabilities |= fuse.CAP_POSIX_ACL
+	}
 	device, err := fusedev.Mount(mountPoint, options)
 	if err != nil {
 		return nil, fmt.Errorf("mount at %q: %w", mountPoint, err)
@@ -120,6 +122,9 @@ func (mount *Mount) startWatchdog(mountPoint string, isStandby bool) (err error)
 	}
 	return err
 }
+
+// SetRoot, if called before any other method, makes the mount show the directory id.
+func (mount *Mount) SetRoot(id uint64) { mount.cache.SetRoot(id) }
 
 // SetExitCommand is watchdog.Supervisor.SetExitCommand.
 func (mount *Mount) SetExitCommand(arguments []string) { mount.watchdog.SetExitCommand(arguments) }

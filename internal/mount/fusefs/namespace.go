@@ -94,14 +94,14 @@ func (fs *fileSystem) makeNode(request request) error {
 		fs.retries.recordRetry(request.Pid, "") // bind(2) does not retry after ESTALE.
 	}
 	return fs.createName(request, name, func() (volume.Entry, error) {
-		return fs.backend.MakeNode(uninterruptible, request.getCaller(), name.Directory, name.Name, input.Mode, input.Rdev)
+		return fs.backend.MakeNode(uninterruptible, request.getCreator(input.Umask), name.Directory, name.Name, input.Mode, input.Rdev)
 	})
 }
 
 func (fs *fileSystem) makeDirectory(request request) error {
 	input, name, _ := parseName[fuse.MkdirIn](request)
 	return fs.createName(request, name, func() (volume.Entry, error) {
-		return fs.backend.MakeNode(uninterruptible, request.getCaller(), name.Directory, name.Name, input.Mode&permissionBits|syscall.S_IFDIR, 0)
+		return fs.backend.MakeNode(uninterruptible, request.getCreator(input.Umask), name.Directory, name.Name, input.Mode&permissionBits|syscall.S_IFDIR, 0)
 	})
 }
 

@@ -131,7 +131,7 @@ func (fs *fileSystem) createFile(request request) error {
 // createOrOpen opens the existing file if another mount has created name since the kernel's lookup.
 func (fs *fileSystem) createOrOpen(request request, name volume.Name, input *fuse.CreateIn) (Handle, volume.Attributes, error) {
 	for range maxCreateAttempts {
-		entry, handle, err := fs.backend.Create(uninterruptible, request.getCaller(), name.Directory, name.Name, input.Mode, int(input.Flags))
+		entry, handle, err := fs.backend.Create(uninterruptible, request.getCreator(input.Umask), name.Directory, name.Name, input.Mode, int(input.Flags))
 		if err == nil && entry.Attributes.IsBuffered {
 			entry.Attributes.BufferExpiry = fs.backend.GetLeaseExpiry(entry.Attributes.ID)
 		}

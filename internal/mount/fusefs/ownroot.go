@@ -7,8 +7,6 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 // useOwnRoot is Device.UseOwnRoot. After a lazy unmount that has left no clone, it reaches the root from a working directory in the mount.
@@ -57,7 +55,7 @@ func (fs *fileSystem) openRootAbove(path string) (root int, isFound bool) {
 	directory, err := unix.Open(path, flags, 0)
 	for child := uint64(0); err == nil; {
 		inode, isInMount := fs.statInMount(directory, "")
-		if isInMount && inode == fragment.RootID {
+		if isInMount && inode == fs.cache.GetRoot() {
 			return directory, true
 		}
 		previous := directory

@@ -17,7 +17,6 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
-	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 // No notification moves a dentry, but a LOOKUP that is answered with a known directory does. Under a new parent, that fails
@@ -206,10 +205,10 @@ func lookUpBelow(mountPoint, path string) error {
 	return unix.Close(descriptor)
 }
 
-// readCurrentPath returns the path from the root that the fragment directory has at its ancestors' owners.
+// readCurrentPath returns the path from the mount's root that the fragment directory has at its ancestors' owners.
 func (fs *fileSystem) readCurrentPath(directory uint64) (string, error) {
 	var names []string
-	for directory != fragment.RootID {
+	for directory != fs.cache.GetRoot() {
 		attributes, err := fs.backend.GetPermissions(uninterruptible, directory)
 		if errors.Is(err, syscall.EHOSTUNREACH) {
 			return "", err
@@ -262,8 +261,10 @@ func (fs *fileSystem) serveRelocation(request request, name string) bool {
 }
 
 // needsFollowing reports whether the kernel has the directory nodeID under another name than that of attributes.
+// The root of the mount has no name in the kernel, even if it is a subdirectory.
 func (fs *fileSystem) needsFollowing(nodeID uint64, attributes *volume.Attributes) bool {
-	return attributes.Link != nil && (fs.cache.IsMisplaced(nodeID, attributes) || fs.cache.HasOtherParent(nodeID, attributes.Link.Directory))
+	isNamed := attributes.Link != nil && nodeID != fuse.FUSE_ROOT_ID
+	return isNamed && (fs.cache.IsMisplaced(nodeID, attributes) || fs.cache.HasOtherParent(nodeID, attributes.Link.Directory))
 }
 
 // fetchFollowed is followDirectory and then fetch, for a GETATTR that may precede a step to "..". It gives an error

@@ -12,6 +12,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -46,6 +47,9 @@ func (fs *fileSystem) getXattr(request request) error {
 			err = fs.serveOtherXattr(request.GetServerContext(), name.Name, procfs.Thread(request.Pid), request.Uid)
 		}
 		return cmp.Or(err, request.replySized(nil, input.Size))
+	}
+	if permission.IsACLXattr(name.Name) {
+		return fs.fetchACL(request, name.Name, input.Size)
 	}
 	if fs.refresher.isOwnRequest(request) {
 		return syscall.ENODATA // The kernel would remove the file's capabilities before a chown.

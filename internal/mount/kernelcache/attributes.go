@@ -8,6 +8,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 )
 
 // sentAttributes describes the latest attributes of an inode that the kernel was sent.
@@ -33,7 +34,10 @@ type sentAttributes struct {
 }
 
 // permissions are the attributes that the kernel reads from its inode, and not from a reply, to check access.
-type permissions struct{ mode, uid, gid uint32 }
+type permissions struct {
+	mode, uid, gid uint32
+	acl            permission.ACL
+}
 
 // contentSerial differs after any change of a file. It is zero for a directory.
 type contentSerial struct {
@@ -42,7 +46,7 @@ type contentSerial struct {
 }
 
 func getPermissions(attributes *volume.Attributes) permissions {
-	return permissions{attributes.Mode, attributes.UID, attributes.GID}
+	return permissions{attributes.Mode, attributes.UID, attributes.GID, attributes.ACL}
 }
 
 func getContentSerial(attributes *volume.Attributes) contentSerial {

@@ -80,6 +80,7 @@ type node struct {
 	lookupCount uint64
 	openCount   int
 	sent        sentAttributes
+	acl         sentACL
 	attributes  validity
 	// contendedUntil is contentionDuration after the latest recall or own mutation of a name.
 	contendedUntil instant
@@ -132,6 +133,15 @@ func New(kernel Notifier, logger *slog.Logger) *Cache {
 	cache.insertNode(cache.getStripe(fragment.RootID), fragment.RootID, fuse.FUSE_ROOT_ID, &node{lookupCount: 1})
 	return cache
 }
+
+// SetRoot makes the mount show the directory id instead of the root of the file system. It must precede all other calls.
+func (cache *Cache) SetRoot(id uint64) {
+	cache.deleteNode(cache.getStripe(fuse.FUSE_ROOT_ID), fuse.FUSE_ROOT_ID)
+	cache.insertNode(cache.getStripe(id), id, fuse.FUSE_ROOT_ID, &node{lookupCount: 1})
+}
+
+// GetRoot returns the directory that the mount shows.
+func (cache *Cache) GetRoot() uint64 { return cache.GetFragmentID(fuse.FUSE_ROOT_ID) }
 
 // Forget records that the kernel has dropped count of its references to nodeID.
 func (cache *Cache) Forget(nodeID, count uint64) {

@@ -8,6 +8,7 @@
 //     for the margin is revoked at once.
 //   - A missing name can have no timeout. The kernel then gets its directory's attributes only at the same version (keptnames.go).
 //   - A result gets no timeout if an invalidation began after its Grant did.
+//   - Attributes have a timeout only while the kernel has their ACL or none (acl.go).
 //   - A dentry is dropped only if its name is missing or its inode has no name (expiration.go).
 //   - Attributes that another mount has changed are stored by the kernel only after the timeouts of the old ones.
 //   - No invalidation waits for a lease. Attributes have a notification that never blocks. Names fall back to

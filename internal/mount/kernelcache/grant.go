@@ -89,6 +89,10 @@ func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) 
 		if node.sent.recordReply(attributes); isContended || delaysRestoration || node.pages.mayHaveStores() || grant.cache.isChanging(&node.sent) {
 			return
 		}
+		if node.acl.differsFrom(attributes.ACL) { // The next permission check must drop it.
+			go grant.cache.InvalidateACLs(nodeID)
+			return
+		}
 		if node.kept.isOutdated(attributes) { // The next path walk must reach AdmitWalk.
 			return
 		}

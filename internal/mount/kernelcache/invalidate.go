@@ -48,6 +48,7 @@ func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
 		hasAppenders = node.pages.recordAppenderRecall()
 		cache.outdateSize(nodeID, &node.pages)
 	})
+	cache.InvalidateACLs(nodeID)
 	if names := cache.listCachedNames(nodeID); len(names) > 0 {
 		waits.Go(func() error { cache.expireOwnNames(names); return nil })
 	}
@@ -76,6 +77,7 @@ func (cache *Cache) PrepareMutation(fragments []uint64, names []volume.Name) {
 		cache.rejectGrants(cache.getStripe(id))
 		for _, nodeID := range cache.listNodeIDs(id) {
 			cache.invalidateAttributes(nodeID)
+			cache.InvalidateACLs(nodeID)
 		}
 		cache.PublishSize(id, 0)
 	}

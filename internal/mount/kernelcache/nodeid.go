@@ -118,7 +118,7 @@ func (cache *Cache) HasOtherParent(nodeID, parent uint64) (isOther bool) {
 
 // ListAliasedNodeIDs returns the node IDs that the kernel may have for the directory id, or nil if it has no alias.
 func (cache *Cache) ListAliasedNodeIDs(id uint64) []uint64 {
-	if nodeIDs := cache.listNodeIDs(id); len(nodeIDs) > 1 && id != fragment.RootID {
+	if nodeIDs := cache.listNodeIDs(id); len(nodeIDs) > 1 && id != cache.GetRoot() {
 		return nodeIDs
 	}
 	return nil

@@ -37,6 +37,8 @@ func (old permissions) isEquivalent(current permissions, requester Requester) bo
 	switch {
 	case requester.UID == old.uid:
 		unusedBits = groupBits | otherBits
+	case old.acl != current.acl: // An ACL mirrors the mode, so the other cases have either none, or the same bits.
+		return false
 	case requester.GID == old.gid:
 		unusedBits = ownerBits | otherBits
 	default: // The supplementary groups are unknown.

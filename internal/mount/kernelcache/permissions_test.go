@@ -12,8 +12,8 @@ import (
 func TestEquivalentPermissionsGrantTheSameAccess(t *testing.T) {
 	random, equivalentCount := rand.New(rand.NewPCG(1, 0)), 0
 	for range 100_000 {
-		old := permissions{syscall.S_IFREG | random.Uint32N(0o10000), 1 + random.Uint32N(2), 1 + random.Uint32N(2)}
-		current := permissions{old.mode ^ 1<<random.IntN(12) ^ 1<<random.IntN(12), 1 + random.Uint32N(2), 1 + random.Uint32N(2)}
+		old := permissions{syscall.S_IFREG | random.Uint32N(0o10000), 1 + random.Uint32N(2), 1 + random.Uint32N(2), ""}
+		current := permissions{old.mode ^ 1<<random.IntN(12) ^ 1<<random.IntN(12), 1 + random.Uint32N(2), 1 + random.Uint32N(2), ""}
 		caller := &pb.Credentials{Uid: 1 + random.Uint32N(2), Gid: 1 + random.Uint32N(2), Groups: []uint32{random.Uint32N(3)}}
 		if !old.isEquivalent(current, Requester{UID: caller.Uid, GID: caller.Gid}) {
 			continue

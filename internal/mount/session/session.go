@@ -26,7 +26,7 @@ type Session struct {
 // NewSession returns a session with a new mount ID. cacheBytes bounds its cached fragments.
 // handler is first called after Start.
 func (connection *Connection) NewSession(handler holder.Handler, cacheBytes int) *Session {
-	return connection.newSession(lease.NewMountID(rand.Uint64(), connection.identity.RootSquash), handler, cacheBytes)
+	return connection.newSession(connection.drawMountID(), handler, cacheBytes)
 }
 
 func (connection *Connection) newSession(mount uint64, handler holder.Handler, cacheBytes int) *Session {
@@ -96,4 +96,12 @@ func (session *Session) LogRefusal(id uint64, ownerSite uint32, cause string) {
 	}
 	session.connection.logger.Warn("refused a request",
 		"path", session.FormatPath(id), "fragment", fragment.Format(id), "owner", owner, "cause", cause)
+}
+
+func (connection *Connection) drawMountID() uint64 {
+	mount := lease.NewMountID(rand.Uint64(), connection.identity.RootSquash)
+	if connection.identity.IsReadOnly {
+		return lease.MarkReadOnly(mount)
+	}
+	return mount
 }

@@ -238,7 +238,7 @@ func (volume *Volume) ReadSymlink(ctx context.Context, id uint64) ([]byte, error
 
 // GetXattr returns the value of an extended attribute, or ENODATA. The caller must not modify it.
 func (volume *Volume) GetXattr(ctx context.Context, id uint64, name string) ([]byte, error) {
-	xattrs, err := volume.readXattrs(ctx, id)
+	xattrs, err := volume.readXattrs(ctx, id, permission.IsACLXattr(name))
 	if err != nil {
 		return nil, err
 	}
@@ -250,10 +250,10 @@ func (volume *Volume) GetXattr(ctx context.Context, id uint64, name string) ([]b
 	return nil, syscall.ENODATA
 }
 
-// readXattrs does not trust a path pin, because a change of extended attributes revokes none. No pin answers a listing.
-func (volume *Volume) readXattrs(ctx context.Context, id uint64) ([]*pb.Xattr, error) {
+// readXattrs trusts a path pin only if isForACL, because a change of other extended attributes revokes none. No pin answers a listing.
+func (volume *Volume) readXattrs(ctx context.Context, id uint64, isForACL bool) ([]*pb.Xattr, error) {
 	view, _, err := volume.readAttributes(ctx, id, session.Query{IsWalk: fragment.IsDirectory(id)})
-	if err == nil && view.IsPinned {
+	if err == nil && view.IsPinned && !isForACL {
 		view, err = volume.session.Read(ctx, id, session.Query{List: true, IsExact: true})
 	}
 	return view.Inode.GetXattrs(), err
@@ -261,7 +261,7 @@ func (volume *Volume) readXattrs(ctx context.Context, id uint64) ([]*pb.Xattr, e
 
 // ListXattrs returns the names of the extended attributes of id.
 func (volume *Volume) ListXattrs(ctx context.Context, id uint64) ([]string, error) {
-	xattrs, err := volume.readXattrs(ctx, id)
+	xattrs, err := volume.readXattrs(ctx, id, false)
 	var names []string
 	for _, xattr := range xattrs {
 		names = append(names, string(xattr.Name))
@@ -273,6 +273,9 @@ func (volume *Volume) ListXattrs(ctx context.Context, id uint64) ([]string, erro
 func (volume *Volume) SetXattr(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetXattr) error {
 	if errno := fragment.CheckXattr(change.Name, change.Value); errno != 0 {
 		return errno
+	}
+	if volume.bufferACL(ctx, caller, id, change) {
+		return nil
 	}
 	_, err := volume.mutateCreated(ctx, id, newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_SetXattr{SetXattr: change}}))
 	return err

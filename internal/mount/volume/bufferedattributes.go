@@ -5,6 +5,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -13,8 +14,27 @@ import (
 // mode that tar, cp and rsync set before close cost no log entries. It returns false if the owner
 // must apply change.
 func (volume *Volume) bufferAttributes(ctx context.Context, caller *pb.Credentials, file uint64, change *pb.SetAttributes) bool {
+	return change.Size == nil && volume.bufferChange(ctx, caller, file, func(*pb.Inode) *pb.SetAttributes { return change })
+}
+
+// bufferACL is bufferAttributes for an access ACL that is only a mode. cp -p and sed -i set such a one instead of calling chmod.
+func (volume *Volume) bufferACL(ctx context.Context, caller *pb.Credentials, file uint64, change *pb.SetXattr) bool {
+	if string(change.Name) != permission.AccessACLXattr || change.Remove {
+		return false
+	}
+	acl, _ := permission.ParseACL(change.Value) // The owner reports an invalid one.
+	return acl != "" && !acl.IsExtended() && volume.bufferChange(ctx, caller, file, func(inode *pb.Inode) *pb.SetAttributes {
+		if permission.FindACL(inode, permission.AccessACLXattr) != "" { // A chmod would keep it.
+			return nil
+		}
+		return &pb.SetAttributes{Mode: new(state.GetModeWithACL(inode, acl))}
+	})
+}
+
+// bufferChange is bufferAttributes for the change that buildChange returns for the buffered inode, unless that is nil.
+func (volume *Volume) bufferChange(ctx context.Context, caller *pb.Credentials, file uint64, buildChange func(*pb.Inode) *pb.SetAttributes) bool {
 	writer := volume.states.findState(file).fileWriter.Load()
-	if writer == nil || change.Size != nil || volume.isSquashed(caller) || !writer.isPending() || writer.lockOperation(ctx) != nil {
+	if writer == nil || volume.isSquashed(caller) || !writer.isPending() || writer.lockOperation(ctx) != nil {
 		return false
 	}
 	defer writer.operation.Unlock()
@@ -22,7 +42,8 @@ func (volume *Volume) bufferAttributes(ctx context.Context, caller *pb.Credentia
 		return false
 	}
 	caller = volume.getEffectiveCaller(caller)
-	if state.CheckPermission(caller, writer.pending.inode, &pb.Operation{Kind: &pb.Operation_SetAttributes{SetAttributes: change}}) != nil {
+	change := buildChange(writer.pending.inode)
+	if change == nil || state.CheckPermission(caller, writer.pending.inode, &pb.Operation{Kind: &pb.Operation_SetAttributes{SetAttributes: change}}) != nil {
 		return false
 	}
 	next := *writer.pending

@@ -253,5 +253,6 @@ func predictInode(create *pb.Create, caller *pb.Credentials, directory *pb.Inode
 	if directory.Mode&syscall.S_ISGID != 0 {
 		inode.Gid = directory.Gid
 	}
+	state.InheritPermissions(caller, inode, directory)
 	return inode
 }

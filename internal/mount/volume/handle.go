@@ -74,7 +74,8 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 	if fragment.IsDirectory(file) {
 		return nil, Attributes{}, syscall.EISDIR
 	}
-	if fragment.IsSealed(file) && (isWritable(flags) || flags&syscall.O_TRUNC != 0) {
+	isImmutable := fragment.IsSealed(file) || volume.config.Connection.GetIdentity().IsReadOnly
+	if isImmutable && (isWritable(flags) || flags&syscall.O_TRUNC != 0) {
 		return nil, Attributes{}, syscall.EROFS
 	}
 	handle := volume.newHandle(caller, file, flags)

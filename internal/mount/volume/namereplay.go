@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"path"
 	"slices"
 
@@ -15,7 +16,7 @@ type NameCache interface {
 	// ExpectUses and ListMissingNames are those of prefetch.NameReplayer.
 	ExpectUses(ids []uint64)
 	ListMissingNames(directory uint64) []workingset.NameBlock
-	// LookUpNames looks names up in the background. directoryPath is relative to the root, and may be outdated.
+	// LookUpNames looks names up in the background. directoryPath is relative to Config.MountRoot, and may be outdated.
 	LookUpNames(directoryPath string, names []workingset.NameBlock)
 }
 
@@ -49,7 +50,7 @@ func (replayer nameReplayer) ReplayMissingNames(directory uint64, names []workin
 func (volume *Volume) GetCachedPath(id uint64) (_ string, isCached bool) {
 	source := prefetchSource{volume}
 	var components []string
-	for id != fragment.RootID {
+	for id != cmp.Or(volume.config.MountRoot, fragment.RootID) {
 		view, _ := source.peekView(id, session.Query{})
 		if len(view.Inode.GetLinks()) == 0 || view.Inode.Writer != nil || len(components) == fragment.MaxAncestorCount {
 			return "", false

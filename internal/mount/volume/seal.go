@@ -47,7 +47,7 @@ type SealRequest struct {
 func (volume *Volume) Seal(ctx context.Context, caller *pb.Credentials, request SealRequest) error {
 	source, root := request.Source, request.Source.ID
 	options := sealedtree.SealOptions{
-		Source: source.ID, Mode: source.Mode, UID: source.UID, GID: source.GID,
+		Source: source.ID, Mode: source.Mode, UID: source.UID, GID: source.GID, ACL: source.ACL,
 		Directory: request.Target.Directory, Name: request.Target.Name, IsInPlace: !request.IsSnapshot, StagedPaths: request.StagedPaths,
 	}
 	for _, site := range request.CopySites {

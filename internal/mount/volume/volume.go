@@ -49,6 +49,8 @@ type Config struct {
 	NameCache NameCache
 	// MountPoint names the mount in "roamfs status --traffic". Without it, the process does.
 	MountPoint string
+	// MountRoot is the directory that the mount point shows, by default the root.
+	MountRoot uint64
 	// WaitForCloses returns once Release has returned for each handle of file that the application has closed.
 	WaitForCloses func(file uint64)
 	// WriteBackPages drops the pages of file, and returns once their stores are applied or lost. It calls stopFills before the

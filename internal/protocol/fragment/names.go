@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -21,10 +22,9 @@ func CheckName(directory uint64, name string) syscall.Errno {
 	return 0
 }
 
-// HasXattrNamespace reports whether extended attributes like name are supported. The system namespace, which holds
-// access control lists, is not: the kernel would neither enforce them nor check who sets them.
+// HasXattrNamespace reports whether extended attributes like name are supported. Of the system namespace, only POSIX ACLs are.
 func HasXattrNamespace(name string) bool {
-	return strings.HasPrefix(name, "user.") || strings.HasPrefix(name, "trusted.") || strings.HasPrefix(name, "security.")
+	return strings.HasPrefix(name, "user.") || strings.HasPrefix(name, "trusted.") || strings.HasPrefix(name, "security.") || permission.IsACLXattr(name)
 }
 
 // CheckXattr returns 0 if an extended attribute can have name and value.

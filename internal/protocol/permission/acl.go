@@ -3,6 +3,7 @@ package permission
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -13,6 +14,9 @@ const (
 	AccessACLXattr  = "system.posix_acl_access"
 	DefaultACLXattr = "system.posix_acl_default"
 )
+
+// IsACLXattr reports whether the extended attribute name holds an ACL.
+func IsACLXattr(name string) bool { return name == AccessACLXattr || name == DefaultACLXattr }
 
 // ACL is a POSIX access control list in the encoding of Linux's extended attributes, or empty for none.
 // It is a string so that attributes stay immutable and comparable.
@@ -75,6 +79,44 @@ func (acl ACL) ListEntries() iter.Seq[ACLEntry] {
 			}
 		}
 	}
+}
+
+// IsExtended reports whether acl says more than a mode can. Each such ACL has a mask.
+func (acl ACL) IsExtended() bool {
+	const modeEntryCount = 3
+	return len(acl) > aclHeaderBytes+modeEntryCount*aclEntryBytes
+}
+
+// getModeShift returns the position of the permission bits that mirror the entry with tag, if any do.
+func (acl ACL) getModeShift(tag ACLTag) (shift int, isMirrored bool) {
+	switch {
+	case tag == TagOwner:
+		return userShift, true
+	case tag == TagMask, tag == TagOwningGroup && !acl.IsExtended():
+		return groupShift, true
+	}
+	return 0, tag == TagOther
+}
+
+// GetMode returns the nine permission bits that mirror acl.
+func (acl ACL) GetMode() (mode uint32) {
+	for entry := range acl.ListEntries() {
+		if shift, isMirrored := acl.getModeShift(entry.Tag); isMirrored {
+			mode |= uint32(entry.Access&allAccess) << shift
+		}
+	}
+	return mode
+}
+
+// ApplyMode returns acl as a chmod to mode leaves it.
+func (acl ACL) ApplyMode(mode uint32) ACL {
+	entries := slices.Collect(acl.ListEntries())
+	for index, entry := range entries {
+		if shift, isMirrored := acl.getModeShift(entry.Tag); isMirrored {
+			entries[index].Access = Access(mode>>shift) & allAccess
+		}
+	}
+	return EncodeACL(entries...)
 }
 
 // FindACL returns the ACL that inode has under name, which is AccessACLXattr or DefaultACLXattr.

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -22,9 +23,10 @@ var errNotOwner = fmt.Errorf("only the owner of a sealed tree, the user who seal
 type SealOptions struct {
 	// Caller needs read access to all of Source, and with IsInPlace write access. The owner of an inode always passes.
 	Caller *pb.Credentials
-	// Source is a directory, which has the permission bits Mode and the owners UID and GID.
+	// Source is a directory, which has the permission bits Mode, the owners UID and GID, and the access ACL.
 	Source         uint64
 	Mode, UID, GID uint32
+	ACL            permission.ACL
 	// Directory and Name are the link of the sealed tree. With IsInPlace they are that of Source, and otherwise free.
 	Directory uint64
 	Name      string
@@ -61,6 +63,9 @@ func isSourceLoss(err error) bool {
 
 func attemptSeal(cluster Cluster, options SealOptions, mayUseBase bool) (root uint64, err error) {
 	template := &pb.Inode{Mode: options.Mode, Uid: options.UID, Gid: options.GID, Seal: new(pb.Seal)}
+	if options.ACL != "" {
+		template.Xattrs = []*pb.Xattr{{Name: []byte(permission.AccessACLXattr), Value: []byte(options.ACL)}}
+	}
 	request := &pb.TreeRequest{
 		Credentials: options.Caller, Kind: &pb.TreeRequest_CreateDraft{CreateDraft: template},
 		IsSnapshot: !options.IsInPlace && !options.isStaged(), IsLocal: options.isStaged(),

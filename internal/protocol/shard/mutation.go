@@ -57,7 +57,7 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 	// Writers take turns, and so does a change of attributes, which a stream of writers would starve. The
 	// current writer, which may be repeating its request, must not queue behind a request that waits for its release.
 	update := mutation.GetUpdate()
-	if (update.GetAcquireWrite() != nil || update.GetSetAttributes() != nil && !fragment.IsDirectory(request.Fragment)) &&
+	if (update.GetAcquireWrite() != nil || state.ChangesAttributes(update) && !fragment.IsDirectory(request.Fragment)) &&
 		server.view.GetHeader(request.Fragment).GetWriter().GetMount() != mutation.Mount && !server.writers.declinesWriteLease(mutation) {
 		defer server.writers.waitForTurn(request.Fragment)()
 	}

@@ -122,6 +122,7 @@ func planCreate(create *pb.Create, credentials *pb.Credentials, parent *pb.Inode
 			inode.Mode &^= syscall.S_ISGID
 		}
 	}
+	state.InheritPermissions(credentials, inode, parent)
 	operations := []*pb.Operation{
 		{Fragment: parent.Id, Kind: &pb.Operation_SetEntry{SetEntry: &pb.SetEntry{
 			Entry: &pb.Entry{Name: create.Name, FileType: fileType}, NamesCreated: true, Fence: create.DirectoryFence,

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -83,6 +84,11 @@ func planUnnamedCreate(mutation *pb.Mutation, parent *pb.Inode) ([]*pb.Operation
 func areValidXattrs(xattrs []*pb.Xattr) bool {
 	byteCount := 0
 	for _, xattr := range xattrs {
+		if permission.IsACLXattr(string(xattr.GetName())) {
+			if _, err := permission.ParseACL(xattr.Value); err != nil {
+				return false
+			}
+		}
 		byteCount += len(xattr.GetName()) + len(xattr.GetValue())
 	}
 	return byteCount <= fragment.MaxXattrBytes && slices.IsSortedFunc(xattrs, func(a, b *pb.Xattr) int { return bytes.Compare(a.GetName(), b.GetName()) })

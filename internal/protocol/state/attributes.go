@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -44,10 +45,7 @@ func (edit *change) setAttributes(inode *pb.Inode, operation *pb.SetAttributes) 
 // AssignAttributes applies all fields of caller's operation except the size.
 func AssignAttributes(caller *pb.Credentials, inode *pb.Inode, operation *pb.SetAttributes, timeNs int64) {
 	if operation.Mode != nil {
-		inode.Mode = inode.Mode&syscall.S_IFMT | operation.GetMode()&0o7777
-		if isSetGIDForbidden(caller, inode) {
-			inode.Mode &^= syscall.S_ISGID
-		}
+		assignMode(caller, inode, operation.GetMode())
 	}
 	clearPrivileges(caller, inode, operation.Cleared)
 	assignIfPresent(&inode.Uid, operation.Uid)
@@ -63,11 +61,18 @@ func assignIfPresent[T any](field, value *T) {
 	}
 }
 
+// findXattr returns the index that name has, or would have, among the extended attributes of inode.
+func findXattr(inode *pb.Inode, name []byte) (index int, exists bool) {
+	return slices.BinarySearchFunc(inode.Xattrs, name, func(xattr *pb.Xattr, name []byte) int { return bytes.Compare(xattr.Name, name) })
+}
+
 func (edit *change) setXattr(inode *pb.Inode, operation *pb.SetXattr) error {
-	index, exists := slices.BinarySearchFunc(inode.Xattrs, operation.Name, func(xattr *pb.Xattr, name []byte) int {
-		return bytes.Compare(xattr.Name, name)
-	})
+	index, exists := findXattr(inode, operation.Name)
 	switch {
+	case permission.IsACLXattr(string(operation.Name)):
+		if err := setACL(edit.origin.GetCredentials(), inode, operation); err != nil {
+			return err
+		}
 	case !exists && (operation.Remove || operation.Flags&unix.XATTR_REPLACE != 0):
 		return syscall.ENODATA
 	case exists && operation.Flags&unix.XATTR_CREATE != 0:

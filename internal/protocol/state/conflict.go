@@ -45,7 +45,7 @@ func needsCommittedState(operation *pb.Operation) bool {
 	case *pb.Operation_SetAttributes, *pb.Operation_AcquireWrite, *pb.Operation_WriteThrough, *pb.Operation_SetEntry:
 		return true
 	}
-	return isDirectoryRemoval(operation)
+	return isDirectoryRemoval(operation) || isACLChange(operation)
 }
 
 func isDirectoryRemoval(operation *pb.Operation) bool {
@@ -73,7 +73,7 @@ func RevokesPins(operation *pb.Operation) bool {
 
 func setsPermissions(operation *pb.Operation) bool {
 	attributes := operation.GetSetAttributes()
-	return attributes != nil && (attributes.Mode != nil || attributes.Uid != nil || attributes.Gid != nil)
+	return isACLChange(operation) || attributes != nil && (attributes.Mode != nil || attributes.Uid != nil || attributes.Gid != nil)
 }
 
 // FindConflictingIntent returns an intent that must be resolved before operation, or nil.

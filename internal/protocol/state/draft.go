@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -13,6 +14,9 @@ import (
 func (state *machine) createDraft(command *pb.CreateDraft) *Result {
 	template := command.Template
 	inode := &pb.Inode{Mode: syscall.S_IFDIR | template.GetMode()&0o7777, Uid: template.GetUid(), Gid: template.GetGid(), IsDraft: true}
+	if acl, _ := permission.ParseACL([]byte(permission.FindACL(template, permission.AccessACLXattr))); acl.IsExtended() {
+		storeACL(inode, permission.AccessACLXattr, acl) // It decides who may move a sealed root to another directory.
+	}
 	var id uint64
 	if caller := command.Origin.GetCredentials(); template.GetSeal() == nil {
 		if caller.GetIsSquashed() && (inode.Uid != caller.Uid || caller.IsChecked && inode.Gid == 0) {

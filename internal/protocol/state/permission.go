@@ -28,7 +28,7 @@ func CheckPermission(caller *pb.Credentials, inode *pb.Inode, operation *pb.Oper
 	if !caller.GetIsChecked() && !caller.GetIsSquashed() {
 		return nil
 	}
-	if isFence(operation) {
+	if IsFence(operation) {
 		return checkAccess(caller, inode, permission.Read)
 	}
 	var linuxErr, squashErr error
@@ -67,8 +67,8 @@ func CheckPermission(caller *pb.Credentials, inode *pb.Inode, operation *pb.Oper
 	return nil
 }
 
-// isFence reports whether the only purpose of operation is to fail the delayed mutations that require the present version.
-func isFence(operation *pb.Operation) bool {
+// IsFence reports whether the only purpose of operation is to fail the delayed mutations that require the present version.
+func IsFence(operation *pb.Operation) bool {
 	change := operation.GetSetAttributes()
 	return change.GetIsFence() && proto.Equal(change, &pb.SetAttributes{IsFence: true})
 }
@@ -157,9 +157,11 @@ func isWriterClearingSetID(caller *pb.Credentials, inode *pb.Inode, mode uint32)
 		checkAccess(caller, inode, permission.Write) == nil
 }
 
-// checkXattrChange concerns the user namespace. The others need a capability, whatever the inode.
+// checkXattrChange concerns ACLs and the user namespace. The others need a capability, whatever the inode.
 func checkXattrChange(caller *pb.Credentials, inode *pb.Inode, change *pb.SetXattr) error {
 	switch {
+	case permission.IsACLXattr(string(change.Name)) && !hasOwnerRights(caller, inode):
+		return syscall.EPERM
 	case !isUserXattr(change.Name):
 		return nil
 	case fragment.IsDirectory(inode.Id) && inode.Mode&syscall.S_ISVTX != 0 && !hasOwnerRights(caller, inode):

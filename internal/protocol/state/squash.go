@@ -14,7 +14,10 @@ import (
 // kernel has permitted. Log entries of format versions 1 and 2 depend on their exact results.
 
 func checkSquashedCreation(caller *pb.Credentials, inode *pb.Inode) error {
-	if inode.Uid != caller.Uid || slices.ContainsFunc(inode.Xattrs, func(xattr *pb.Xattr) bool { return !isUserXattr(xattr.Name) }) {
+	isPrivileged := func(xattr *pb.Xattr) bool {
+		return !isUserXattr(xattr.Name) && !permission.IsACLXattr(string(xattr.Name))
+	}
+	if inode.Uid != caller.Uid || slices.ContainsFunc(inode.Xattrs, isPrivileged) {
 		return syscall.EPERM
 	}
 	if fileType := inode.Mode & syscall.S_IFMT; fileType == syscall.S_IFCHR || fileType == syscall.S_IFBLK {
@@ -60,8 +63,11 @@ func clearSquashedPrivileges(caller *pb.Credentials, inode *pb.Inode) {
 	clearPrivileges(nil, inode, &pb.Privileges{SetId: !mayKeepBits, Capabilities: true})
 }
 
-// checkSquashedXattr admits the user namespace, and the removal of file capabilities that a write causes.
+// checkSquashedXattr admits the user namespace, the ACLs of the caller's own inodes, and the removal of file capabilities that a write causes.
 func checkSquashedXattr(caller *pb.Credentials, inode *pb.Inode, change *pb.SetXattr) error {
+	if permission.IsACLXattr(string(change.Name)) && caller.Uid == inode.Uid {
+		return nil
+	}
 	if !isUserXattr(change.Name) && (string(change.Name) != CapabilityXattr || !change.Remove) {
 		return syscall.EPERM
 	}

@@ -2328,7 +2328,9 @@ type Credentials struct {
 	// may_link_any_file states that the caller's machine has fs.protected_hardlinks set to 0.
 	MayLinkAnyFile bool `protobuf:"varint,10,opt,name=may_link_any_file,json=mayLinkAnyFile,proto3" json:"may_link_any_file,omitempty"`
 	// process, if not 0, is equal in the removals of one process or command. It becomes TrashEntry.remover.
-	Process       uint64 `protobuf:"fixed64,250,opt,name=process,proto3" json:"process,omitempty"`
+	Process uint64 `protobuf:"fixed64,250,opt,name=process,proto3" json:"process,omitempty"`
+	// umask is removed from the mode of a Create, unless the directory has a default ACL.
+	Umask         uint32 `protobuf:"varint,260,opt,name=umask,proto3" json:"umask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2436,6 +2438,13 @@ func (x *Credentials) GetMayLinkAnyFile() bool {
 func (x *Credentials) GetProcess() uint64 {
 	if x != nil {
 		return x.Process
+	}
+	return 0
+}
+
+func (x *Credentials) GetUmask() uint32 {
+	if x != nil {
+		return x.Umask
 	}
 	return 0
 }
@@ -5801,7 +5810,7 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x18\x02 \x03(\x04R\n" +
 	"unresolved\x12 \n" +
-	"\vunconfirmed\x18\x03 \x03(\x04R\vunconfirmed\"\xf5\x02\n" +
+	"\vunconfirmed\x18\x03 \x03(\x04R\vunconfirmed\"\x8c\x03\n" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
@@ -5816,7 +5825,8 @@ const file_message_proto_rawDesc = "" +
 	"\x12has_unknown_groups\x18\t \x01(\bR\x10hasUnknownGroups\x12)\n" +
 	"\x11may_link_any_file\x18\n" +
 	" \x01(\bR\x0emayLinkAnyFile\x12\x19\n" +
-	"\aprocess\x18\xfa\x01 \x01(\x06R\aprocess\"Y\n" +
+	"\aprocess\x18\xfa\x01 \x01(\x06R\aprocess\x12\x15\n" +
+	"\x05umask\x18\x84\x02 \x01(\rR\x05umask\"Y\n" +
 	"\rUserNamespace\x12#\n" +
 	"\x04uids\x18\x01 \x03(\v2\x0f.roamfs.IDRangeR\x04uids\x12#\n" +
 	"\x04gids\x18\x02 \x03(\v2\x0f.roamfs.IDRangeR\x04gids\"5\n" +

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 )
 
@@ -58,6 +59,8 @@ type Identity struct {
 	Node uint32
 	// RootSquash makes nodes treat the holder's user 0 as an unprivileged user.
 	RootSquash bool
+	// IsReadOnly makes nodes refuse each change by the holder.
+	IsReadOnly bool
 }
 
 func (identity Identity) String() string { return fmt.Sprintf("%s %q", identity.Role, identity.Name) }
@@ -71,6 +74,8 @@ func (identity Identity) validateFields() error {
 		return errors.New("certificate name is empty")
 	case identity.Site == 0 && identity.Role != RoleAdmin:
 		return fmt.Errorf("%s has no site number", identity)
+	case identity.IsReadOnly && identity.Role != RoleMount:
+		return fmt.Errorf("%s is read-only, which only role mount can be", identity)
 	case (identity.Node != 0) != (identity.Role == RoleNode):
 		return fmt.Errorf("%s has node number %d; it must be non-zero for role node and zero otherwise", identity, identity.Node)
 	}
@@ -78,13 +83,20 @@ func (identity Identity) validateFields() error {
 }
 
 func (identity Identity) formatURI() *url.URL {
-	return &url.URL{Scheme: identityScheme, Host: identity.Role.String(), RawQuery: url.Values{
+	query := url.Values{
 		"name":        {identity.Name},
 		"site":        {strconv.FormatUint(uint64(identity.Site), 10)},
 		"node":        {strconv.FormatUint(uint64(identity.Node), 10)},
 		"root_squash": {strconv.FormatBool(identity.RootSquash)},
-	}.Encode()}
+	}
+	if identity.IsReadOnly {
+		query.Set("read_only", "true")
+	}
+	return &url.URL{Scheme: identityScheme, Host: identity.Role.String(), RawQuery: query.Encode()}
 }
+
+// identityParameters has the names that formatURI writes. Any other may be a restriction of a later version, which must not be ignored.
+var identityParameters = []string{"name", "site", "node", "root_squash", "read_only"}
 
 // ParseIdentity returns the Identity that certificate states. It does not verify certificate.
 func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
@@ -93,6 +105,11 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	}
 	uri := certificate.URIs[0]
 	query := uri.Query()
+	for name := range query {
+		if !slices.Contains(identityParameters, name) {
+			return Identity{}, fmt.Errorf("certificate identity %q has the unknown parameter %q", uri, name)
+		}
+	}
 	role, roleErr := ParseRole(uri.Host)
 	site, siteErr := strconv.ParseUint(query.Get("site"), 10, 32)
 	node, nodeErr := strconv.ParseUint(query.Get("node"), 10, 32)
@@ -100,7 +117,7 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	if err := errors.Join(roleErr, siteErr, nodeErr, squashErr); err != nil {
 		return Identity{}, fmt.Errorf("certificate identity %q: %w", uri, err)
 	}
-	identity := Identity{Role: role, Site: uint32(site), Name: query.Get("name"), Node: uint32(node), RootSquash: rootSquash}
+	identity := Identity{Role: role, Site: uint32(site), Name: query.Get("name"), Node: uint32(node), RootSquash: rootSquash, IsReadOnly: query.Has("read_only")}
 	return identity, identity.validateFields()
 }
 

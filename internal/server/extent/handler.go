@@ -30,11 +30,22 @@ func (service *Service) HandleCall(ctx context.Context, conn *transport.Conn, re
 		return transport.Payload{}, fmt.Errorf("%s may not call the extent service of site %d", peer, service.config.Site)
 	case peer.Role == pki.RoleNode:
 		return service.serveRequest(ctx, request, service.handleNodeRequest), nil
+	case peer.IsReadOnly:
+		return service.serveRequest(ctx, request, service.handleReadOnlyRequest), nil
 	case peer.RootSquash:
 		return service.serveRequest(ctx, request, service.handleSquashedRequest), nil
 	default:
 		return service.serveRequest(ctx, request, service.handleMountRequest), nil
 	}
+}
+
+// handleReadOnlyRequest is handleMountRequest for a read-only certificate. It names the permitted kinds, so a new one is refused.
+func (service *Service) handleReadOnlyRequest(ctx context.Context, request *pb.ExtentRequest) (extentrpc.Response, error) {
+	switch request.Kind.(type) {
+	case nil, *pb.ExtentRequest_Read, *pb.ExtentRequest_Warm:
+		return service.handleMountRequest(ctx, request)
+	}
+	return extentrpc.Response{}, fmt.Errorf("%w: a read-only certificate may not send %T", extentrpc.ErrInvalid, request.Kind)
 }
 
 // handleSquashedRequest is handleMountRequest for a certificate with root squash, which is not trusted to choose unused IDs.

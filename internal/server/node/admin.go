@@ -39,6 +39,9 @@ func (node *Node) handleAdminCall(ctx context.Context, caller pki.Identity, payl
 	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); caller.RootSquash && !isQuery && request.GetReportTraffic() == nil {
 		return transport.Payload{}, errors.New("a certificate with root squash may not read stored state")
 	}
+	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); caller.IsReadOnly && !isQuery && request.GetReportTraffic() == nil {
+		return transport.Payload{}, errors.New("a read-only certificate may only ask for the status")
+	}
 	response, err := node.routeAdminRequest(ctx, request)
 	if err != nil {
 		return transport.Payload{}, err

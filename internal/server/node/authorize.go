@@ -25,6 +25,9 @@ func authorizeMessage(identity pki.Identity, message *pb.Message) error {
 	if identity.RootSquash && !lease.IsSquashedMountID(from.Mount) {
 		return fmt.Errorf("a certificate with root squash may not use the mount ID %x", from.Mount)
 	}
+	if identity.IsReadOnly && !lease.IsReadOnlyMountID(from.Mount) {
+		return fmt.Errorf("a read-only certificate may not use the mount ID %x", from.Mount)
+	}
 	switch body := message.Body.(type) {
 	case nil:
 		return nil

@@ -48,6 +48,9 @@ func newTestMount(c *testcluster.Cluster, site uint32) *testMount {
 
 func newTestMountWithIdentity(c *testcluster.Cluster, identity pki.Identity) *testMount {
 	mount := &testMount{address: &pb.Address{Site: identity.Site, Mount: lease.NewMountID(rand.Uint64(), identity.RootSquash)}, clusterFile: c.GetConfig(identity.Site)}
+	if identity.IsReadOnly {
+		mount.address.Mount = lease.MarkReadOnly(mount.address.Mount)
+	}
 	mount.watcher = sitemap.NewWatcher(sitemap.BuildInitial(mount.clusterFile, identity.Site), sitemap.Hooks{OnMap: mount.connectToNodes})
 	endpoint := c.NewEndpoint(identity)
 	endpoint.HandleMessages(transport.ServiceShard, pki.RoleNode, mount.receiveMessage)

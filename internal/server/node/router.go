@@ -57,6 +57,10 @@ func (router *router) receiveFromMount(conn *transport.Conn, payload []byte) err
 		return nil
 	}
 	router.node.metrics.mountMessages.Inc()
+	if conn.GetPeerIdentity().IsReadOnly && !isPermittedReadOnly(message) {
+		router.refuseChange(message)
+		return nil
+	}
 	if message.GetNodeHeartbeat() != nil {
 		return router.serveNodeHeartbeat(conn, message)
 	}

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"io/fs"
+	"slices"
 	"strconv"
 	"time"
 
@@ -36,7 +37,19 @@ func (c *client) readFinalAttributes() {
 		for _, o := range a.attributes {
 			c.getAttribute(o)
 		}
+		for _, o := range a.acls {
+			c.getACL(o)
+		}
 	}
+}
+
+func (c *client) prepareAttributes(a *area) error {
+	for _, o := range slices.Concat(a.attributes, a.acls) {
+		if err := c.prepareAttribute(o); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *client) prepareAttribute(o *object) error {
@@ -45,7 +58,11 @@ func (c *client) prepareAttribute(o *object) error {
 	} else if err := c.MakeDirectory(o.Path); err != nil {
 		return err
 	}
-	c.setAttribute(o)
+	if slices.Contains(o.area.acls, o) {
+		c.setACL(o)
+	} else {
+		c.setAttribute(o)
+	}
 	return nil
 }
 

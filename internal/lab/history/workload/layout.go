@@ -48,6 +48,8 @@ type area struct {
 	objects []*object
 	// attributes are the objects of ClassAttribute, which have their own clients.
 	attributes []*object
+	// acls are those of ProfileAccess.
+	acls []*object
 	// These are used only by the other profiles than ProfileGeneral.
 	siblings, overwritten, counters    []*object
 	resized, journal, slots, published *object
@@ -136,6 +138,7 @@ func buildArea(directory, heldAt string) *area {
 	add("b/directory-mode", history.ClassAttribute, object{isDirectory: true})
 	add("b/c/file-xattr", history.ClassAttribute, object{isXattr: true})
 	add("a/directory-xattr", history.ClassAttribute, object{isXattr: true, isDirectory: true})
+	a.acls = []*object{build("a/file-acl", history.ClassAttribute, object{}), build("b/directory-acl", history.ClassAttribute, object{isDirectory: true})}
 	for index := range siblingCount {
 		a.siblings = append(a.siblings, build(fmt.Sprintf("%s/%d", siblingDirectory, index), history.ClassFile, object{maxBlocks: blocksPerPage, hasFixedSize: true}))
 	}

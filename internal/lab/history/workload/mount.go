@@ -29,6 +29,7 @@ type mountFile int
 
 // OpenMount opens the mount point at path. program runs the commands that move subtrees.
 func OpenMount(path string, program operator.Program) (*Mount, error) {
+	unix.Umask(0o022) // The users of ProfileAccess must be able to search the directories.
 	root, err := openRoot(path)
 	return &Mount{path: path, program: program, root: root}, err
 }

@@ -30,12 +30,15 @@ const (
 	ProfileAppendFlag = "rwf-append"
 	// ProfileSealing seals, snapshots, copies and unseals trees while it appends to their files and reads them.
 	ProfileSealing = "sealing"
+	// ProfileAccess changes ACLs while the users that they name open the files.
+	ProfileAccess = "access"
 )
 
 var loadsByProfile = map[string]func(*client, context.Context){
 	ProfileGeneral: (*client).runGeneralLoad, ProfileMethods: (*client).runMethodLoad,
 	ProfileMappings: (*client).runMethodLoad, ProfileLocks: (*client).runLockLoad, ProfileSiblings: (*client).runSiblingLoad,
 	ProfileAppendFlag: (*client).runAppendFlagLoad, ProfileSealing: (*client).runSealingLoad, ProfileSharedLocks: (*client).runSharedLockLoad,
+	ProfileAccess: (*client).runAccessLoad,
 }
 
 // ListProfileNames returns the names of all profiles.

@@ -206,10 +206,8 @@ func (c *client) prepareAreas(ctx context.Context) error {
 		for _, o := range a.listObjects() {
 			c.prepareObject(o)
 		}
-		for _, o := range a.attributes {
-			if err := c.prepareAttribute(o); err != nil {
-				return err
-			}
+		if err := c.prepareAttributes(a); err != nil {
+			return err
 		}
 	}
 	if err := c.prepareTrees(); err != nil {
