@@ -78,6 +78,8 @@ func TestMountOfASubdirectory(t *testing.T) {
 	expectErrno(t, "open above a directory that has left", openAndClose(inner, "../sibling", os.O_RDONLY), syscall.ESTALE)
 
 	runScript(first, "mv shows/alpha renamed; echo changed >renamed/scene", "")
+	arguments := append(second.getMountArguments(), "--takeover", "--background", "--log-file", filepath.Join(t.TempDir(), "log"))
+	expectOutput(t, exec.Command(arguments[0], arguments[1:]...), true, "")
 	runScript(second, "cat scene; mkdir later; ls -d later", "changed\nlater")
 }
 

@@ -24,6 +24,7 @@ type mountOptions struct {
 	allowsUntraceableCallers        bool
 	hasStrictStat                   bool
 	onUnreachable                   unreachablePolicy
+	subdirectoryPath                string
 	// optionList holds the values of -o.
 	optionList []string
 	fuse       fusedev.Options
@@ -78,6 +79,8 @@ Descriptors, mappings, locks, working directories and bind mounts keep working.
 		"serve callers whose system calls the mount cannot read, as without root or from outside its PID namespace; their calls can lose data")
 	flags.BoolVar(&options.hasStrictStat, "strict-stat", false,
 		"in a cut, refuse stat(2) of a remote directory instead of showing old times; sqlite3, git init and rsync then fail below it")
+	flags.StringVar(&options.subdirectoryPath, "subdir", "/", "`directory` of the file system that the mount point shows")
+	flags.BoolVar(&options.fuse.HasNoACLs, "noacl", false, "let ACLs only deny access, which saves the kernel a request for each file of another user")
 	flags.Var(&options.onUnreachable, "on-unreachable", `what a read of an unreachable file does: "refuse" fails it within 5 s, and "wait" blocks it until the link heals`)
 	flags.BoolVar(&options.isTakeover, "takeover", false, "replace the process of the running mount; its programs only pause, and it continues if this one fails")
 	flags.StringVar(&options.pidPath, "pid-file", "", "`file` that gets the ID of the process that serves the mount")
@@ -115,6 +118,10 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	if o.hasCachedReads {
 		o.fuse.Capabilities = fusefs.CachedReadCapabilities
 	}
+	if connection.GetIdentity().IsReadOnly {
+		o.fuse.Flags = append(o.fuse.Flags, "ro")
+	}
+	o.subdirectoryPath = filepath.Join("/", o.subdirectoryPath)
 	process := &mountProcess{mountOptions: o, mountPoint: mountPoint, credentials: credentials, connection: connection, logger: logger}
 	return process.runProcess(ctx)
 }

@@ -91,16 +91,21 @@ func (process *mountProcess) obtainMount(ctx context.Context, startMetrics func(
 	if _, err := startMetrics(); err != nil {
 		return nil, nil, err
 	}
+	root, err := resolveSubdirectory(ctx, process.connection, process.subdirectoryPath)
+	if err != nil {
+		return nil, nil, err
+	}
 	attached, err := fusefs.Attach(process.mountPoint, process.fuse, process.logger)
 	if err != nil {
 		return nil, nil, err
 	}
+	attached.SetRoot(root)
 	return process.newServedMount(attached, volume.New(process.getVolumeConfig(attached))), func() {}, nil
 }
 
 func (process *mountProcess) getVolumeConfig(attached *fusefs.Mount) volume.Config {
 	return volume.Config{
-		Connection: process.connection, MountPoint: process.mountPoint, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses,
+		Connection: process.connection, MountPoint: process.mountPoint, MountRoot: attached.GetRoot(), Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses,
 		ListReferenced: attached.ListReferenced, GetProcess: fusefs.GetProcess, NameCache: attached.GetNameCache(), WriteBackPages: attached.WriteBackPages,
 		MetadataCacheBytes: int(process.metadataCacheMiB) << 20, BlockCacheBytes: chooseBlockCacheBytes(process.blockCacheMiB, getMemoryBytes()),
 	}
@@ -136,6 +141,7 @@ func (process *mountProcess) serveMount(ctx context.Context, served *servedMount
 		controlServer.Go(func() { drained = process.awaitTakeover(ctx, served, server, successors) })
 		controlServer.Go(func() {
 			server.HasRootSquash, server.Handovers = mounted.HasRootSquash(), served.handovers
+			server.Subdirectory = control.Subdirectory{Path: process.subdirectoryPath, ID: attached.GetRoot()}
 			server.GetRequiredFormat = connection.GetRequiredFormat
 			control.RegisterAdmin(server, connection.GetAdminClient())
 			control.RegisterCacheCounts(server, mounted)

@@ -33,7 +33,9 @@ func (process *mountProcess) listFixedSettings() (map[string]string, error) {
 		"--allow-other": strconv.FormatBool(process.fuse.AllowOther), "--cached-reads": strconv.FormatBool(process.hasCachedReads),
 		"the certificate's authority": process.credentials.GetAuthorityID(), "the certificate's name": strconv.Quote(identity.Name),
 		"the certificate's site": fmt.Sprint(identity.Site), "the certificate's root squash": strconv.FormatBool(identity.RootSquash),
-		"the cluster's generation": strconv.Quote(process.connection.GetConfig().Generation),
+		"--subdir": strconv.Quote(process.subdirectoryPath), "--noacl": strconv.FormatBool(process.fuse.HasNoACLs),
+		"the certificate's --read-only": strconv.FormatBool(identity.IsReadOnly),
+		"the cluster's generation":      strconv.Quote(process.connection.GetConfig().Generation),
 	}
 	return settings, err
 }

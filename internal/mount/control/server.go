@@ -37,7 +37,7 @@ const (
 type Server struct {
 	// HasRootSquash, if set before Serve, applies root squash to each Call.Caller.
 	HasRootSquash bool
-	// Subdirectory must be set before Serve if the mount does not show the root.
+	// Subdirectory must be set before Serve if the mount may not show the root.
 	Subdirectory Subdirectory
 	// Handovers, if set before Serve, has further connections.
 	Handovers Handovers

@@ -126,6 +126,9 @@ func (mount *Mount) startWatchdog(mountPoint string, isStandby bool) (err error)
 // SetRoot, if called before any other method, makes the mount show the directory id.
 func (mount *Mount) SetRoot(id uint64) { mount.cache.SetRoot(id) }
 
+// GetRoot returns the directory that the mount shows. An inherited mount has it after ImportKernel.
+func (mount *Mount) GetRoot() uint64 { return mount.cache.GetRoot() }
+
 // SetExitCommand is watchdog.Supervisor.SetExitCommand.
 func (mount *Mount) SetExitCommand(arguments []string) { mount.watchdog.SetExitCommand(arguments) }
 

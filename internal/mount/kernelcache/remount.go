@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -33,6 +36,10 @@ func (cache *Cache) exportNode(nodeID uint64, node *node) *pb.KernelNode {
 		Mode: sent.permissions.mode, Uid: sent.permissions.uid, Gid: sent.permissions.gid, Size: sent.content.size, CtimeNs: sent.content.ctimeNs, LinkCount: sent.linkCount,
 		MayLackPermissions: sent.skipped != permissions{} || sent.hasUnsettledPermissions(), HasCapabilityProbe: node.pages.size.isProbed,
 	}
+	exported.Acl, exported.MayHaveAcls = []byte(sent.permissions.acl), node.acl.replyCount > 0
+	for _, acl := range node.acl.access {
+		exported.CachedAcls = append(exported.CachedAcls, []byte(acl))
+	}
 	if !fragment.IsDirectory(exported.Fragment) {
 		exported.File = node.pages.kernel.Export()
 	}
@@ -48,8 +55,8 @@ func (cache *Cache) Import(state *pb.KernelState) {
 	cache.aliasCount.Store(state.GetAliasCount())
 	for _, exported := range state.GetNodes() {
 		stripe := cache.getStripe(exported.Fragment)
-		if known := stripe.nodes[exported.NodeId]; known != nil { // This is the root.
-			cache.deleteNode(stripe, exported.NodeId)
+		if exported.NodeId == fuse.FUSE_ROOT_ID {
+			cache.deleteNode(cache.getStripe(fuse.FUSE_ROOT_ID), fuse.FUSE_ROOT_ID)
 		}
 		cache.insertNode(stripe, exported.Fragment, exported.NodeId, importNode(exported))
 		for _, dentry := range exported.Dentries {
@@ -70,6 +77,12 @@ func importNode(exported *pb.KernelNode) *node {
 	imported := &node{lookupCount: exported.LookupCount, parentNodeID: exported.ParentNodeId, supersededIn: exported.SupersededIn}
 	sent := &imported.sent
 	sent.permissions.mode, sent.permissions.uid, sent.permissions.gid = exported.Mode, exported.Uid, exported.Gid
+	if sent.permissions.acl = permission.ACL(exported.Acl); exported.MayHaveAcls {
+		imported.acl.replyCount = 1
+	}
+	for _, acl := range exported.CachedAcls {
+		imported.acl.access = append(imported.acl.access, permission.ACL(acl))
+	}
 	sent.content, sent.linkCount, sent.repliedLinkCount = contentSerial{exported.Size, exported.CtimeNs}, exported.LinkCount, exported.LinkCount
 	if exported.MayLackPermissions {
 		sent.skipped = sent.permissions

@@ -378,8 +378,12 @@ type KernelNode struct {
 	MayLackPermissions bool        `protobuf:"varint,14,opt,name=may_lack_permissions,json=mayLackPermissions,proto3" json:"may_lack_permissions,omitempty"`
 	HasCapabilityProbe bool        `protobuf:"varint,15,opt,name=has_capability_probe,json=hasCapabilityProbe,proto3" json:"has_capability_probe,omitempty"`
 	File               *KernelFile `protobuf:"bytes,16,opt,name=file,proto3" json:"file,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// acl is the access ACL that belongs to mode. may_have_acls states that the kernel was sent an ACL, and cached_acls has the access ACLs among those.
+	Acl           []byte   `protobuf:"bytes,260,opt,name=acl,proto3" json:"acl,omitempty"`
+	MayHaveAcls   bool     `protobuf:"varint,261,opt,name=may_have_acls,json=mayHaveAcls,proto3" json:"may_have_acls,omitempty"`
+	CachedAcls    [][]byte `protobuf:"bytes,262,rep,name=cached_acls,json=cachedAcls,proto3" json:"cached_acls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KernelNode) Reset() {
@@ -520,6 +524,27 @@ func (x *KernelNode) GetHasCapabilityProbe() bool {
 func (x *KernelNode) GetFile() *KernelFile {
 	if x != nil {
 		return x.File
+	}
+	return nil
+}
+
+func (x *KernelNode) GetAcl() []byte {
+	if x != nil {
+		return x.Acl
+	}
+	return nil
+}
+
+func (x *KernelNode) GetMayHaveAcls() bool {
+	if x != nil {
+		return x.MayHaveAcls
+	}
+	return false
+}
+
+func (x *KernelNode) GetCachedAcls() [][]byte {
+	if x != nil {
+		return x.CachedAcls
 	}
 	return nil
 }
@@ -2130,7 +2155,7 @@ const file_remount_proto_rawDesc = "" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.roamfs.KernelNodeR\x05nodes\x12\x1f\n" +
 	"\valias_count\x18\x02 \x01(\x04R\n" +
-	"aliasCount\"\x98\x04\n" +
+	"aliasCount\"\xf2\x04\n" +
 	"\n" +
 	"KernelNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1a\n" +
@@ -2150,7 +2175,11 @@ const file_remount_proto_rawDesc = "" +
 	"link_count\x18\r \x01(\rR\tlinkCount\x120\n" +
 	"\x14may_lack_permissions\x18\x0e \x01(\bR\x12mayLackPermissions\x120\n" +
 	"\x14has_capability_probe\x18\x0f \x01(\bR\x12hasCapabilityProbe\x12&\n" +
-	"\x04file\x18\x10 \x01(\v2\x12.roamfs.KernelFileR\x04file\"o\n" +
+	"\x04file\x18\x10 \x01(\v2\x12.roamfs.KernelFileR\x04file\x12\x11\n" +
+	"\x03acl\x18\x84\x02 \x01(\fR\x03acl\x12#\n" +
+	"\rmay_have_acls\x18\x85\x02 \x01(\bR\vmayHaveAcls\x12 \n" +
+	"\vcached_acls\x18\x86\x02 \x03(\fR\n" +
+	"cachedAcls\"o\n" +
 	"\fKernelDentry\x12*\n" +
 	"\x11directory_node_id\x18\x01 \x01(\x06R\x0fdirectoryNodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1f\n" +
