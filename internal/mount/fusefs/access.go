@@ -29,18 +29,24 @@ func (fs *fileSystem) checkRequestAccess(request request) error {
 		return nil
 	case request.hasRootSquash:
 		return fs.checkSquashedAccess(uninterruptible, request.getCaller(), request.id, access)
-	case fragment.IsSealed(request.id):
-		if fs.device.HasCapability(fuse.CAP_POSIX_ACL) { // The kernel's check was complete, and nothing changes.
-			return nil
-		}
 	case request.Opcode == fusedev.OpOpen: // openFile has the attributes without another read.
 		return nil
+	case fragment.IsSealed(request.id) && fs.device.HasCapability(fuse.CAP_POSIX_ACL): // The kernel's check was complete, and nothing changes.
+		return nil
 	}
-	attributes, err := fs.backend.GetPermissions(uninterruptible, request.id)
+	attributes, err := fs.readCheckedAttributes(request.id)
 	if err != nil {
 		return err
 	}
 	return request.checkAccess(&attributes, access)
+}
+
+// readCheckedAttributes returns the permissions of id. For a sealed root, GetPermissions would also need a lease on its name.
+func (fs *fileSystem) readCheckedAttributes(id uint64) (volume.Attributes, error) {
+	if fragment.IsSealed(id) {
+		return fs.backend.GetAttributes(uninterruptible, id)
+	}
+	return fs.backend.GetPermissions(uninterruptible, id)
 }
 
 // mayCacheNames reports whether names in the directory of request may get a timeout. A walk through a cached name has only the
@@ -49,7 +55,7 @@ func (fs *fileSystem) mayCacheNames(request request) bool {
 	if !request.hasRootSquash && fs.device.HasCapability(fuse.CAP_POSIX_ACL) {
 		return true
 	}
-	attributes, err := fs.backend.GetPermissions(uninterruptible, request.id)
+	attributes, err := fs.readCheckedAttributes(request.id)
 	isCheckedByKernel := !request.hasRootSquash && attributes.ACL == ""
 	return err == nil && (isCheckedByKernel || attributes.GetPermissions().IsGrantedToEveryone(permission.Search))
 }

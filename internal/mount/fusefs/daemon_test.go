@@ -111,7 +111,7 @@ func runDaemon(mountPoint string) error {
 			return err
 		}
 	}
-	options := fusedev.Options{Source: "memory", Capabilities: capabilities}
+	options := fusedev.Options{Source: "memory", Capabilities: capabilities | fuse.CAP_POSIX_ACL}
 	if os.Getenv(directReadsVariable) == "" {
 		options.Capabilities |= CachedReadCapabilities
 	}

@@ -123,7 +123,7 @@ func (mount *Mount) startWatchdog(mountPoint string, isStandby bool) (err error)
 	return err
 }
 
-// SetRoot, if called before any other method, makes the mount show the directory id.
+// SetRoot makes the mount show the directory id. It must precede all other calls.
 func (mount *Mount) SetRoot(id uint64) { mount.cache.SetRoot(id) }
 
 // GetRoot returns the directory that the mount shows. An inherited mount has it after ImportKernel.
