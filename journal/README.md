@@ -13,6 +13,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Client reads](client-reads.md)
 - [Client sessions](client-sessions.md)
 - [Client writes](client-writes.md)
+- [Copies that share extents, holes and unnamed files](clones.md)
 - [A restore begins a cluster generation](cluster-generations.md)
 - [The cluster's format version](cluster-version.md)
 - [A model of the kernel for the size and the pages](coherence-model.md)

@@ -21,7 +21,6 @@ import (
 // excludedPosixTests maps tests of go-fuse to the reason why roamfs does not pass them.
 var excludedPosixTests = map[string]string{
 	"FcntlFlockLocksFile": "it expects a process's lock to conflict with its own, contrary to POSIX",
-	"Tmpfile":             "O_TMPFILE fails with EOPNOTSUPP",
 }
 
 // semanticsTests get the same empty directory through two mounts.

@@ -35,6 +35,7 @@ var regressionCases = []regressionCase{
 	{"moves", bothInterfaces, (*trial).runMoves},
 	{"tree-commands", mountOnly, (*trial).runTreeCommands},
 	{"tools", mountOnly, (*trial).runTools},
+	{"copies", mountOnly, (*trial).runCopies},
 	{"mappings", mountOnly, (*trial).runMappings},
 	{"failover", bothInterfaces, (*trial).runFailover},
 }

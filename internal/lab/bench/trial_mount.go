@@ -50,6 +50,19 @@ func (t *trial) runTools() error {
 	return errors.Join(t.verifyTree(t.owner[1], path.Join(t.root, "copied"), files), checkRemoved(t.getMountPath(t.owner[1], "extracted")))
 }
 
+// runCopies copies a large file with cp, as for a new version of a cache.
+func (t *trial) runCopies() error {
+	files, err := t.writeTree(path.Join(t.root, "v1"), storedLargeLayout)
+	if err != nil {
+		return err
+	}
+	err = t.measureCall("cp", func() error {
+		_, err := runProgram(t.ctx, "cp", "-r", t.getMountPath(t.owner[0], "v1"), t.getMountPath(t.owner[0], "v2"))
+		return err
+	})
+	return errors.Join(err, t.verifyTree(t.owner[1], path.Join(t.root, "v2"), files))
+}
+
 // runTreeCommands changes and removes a tree from the site that does not own it.
 func (t *trial) runTreeCommands() error {
 	if _, err := t.writeTree(path.Join(t.root, "tree"), movedSmallLayout); err != nil {

@@ -1,6 +1,7 @@
 package protosim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -130,9 +131,11 @@ func (cluster sharingCluster) Call(message *pb.Message) (*pb.Reply, error) {
 func (mount *mount) appendShared(file uint64, shared []*pb.Slice) {
 	sim, slice := mount.sim, drawElement(mount.sim, shared).CloneVT()
 	mount.writeFile(file, sim.drawChance(0.2), func(pending *buffer) *pb.Reply {
-		if sealedtree.ShareExtents(sharingCluster{treeCluster{mount: mount}}, []*pb.Slice{slice}, file, pending.fence) != nil {
+		site := drawElement(sim, []uint32{slice.Extent.Site, mount.site.number, cmp.Or(sim.findOwner(file), mount.site.number)})
+		if sealedtree.ShareExtents(sharingCluster{treeCluster{mount: mount}}, []*pb.Slice{slice}, file, pending.fence, site) != nil {
 			return nil
 		}
+		slice.Extent.Site = site
 		mount.scheduler.Sleep(sim.drawDuration(2 * time.Second))
 		isHeld := sim.findOwner(file) != 0 && sim.getSite(sim.findOwner(file)).getGroup(file).view.GetHeader(file).Writer.GetFence() == pending.fence
 		if isHeld && sim.extents.getReplica(slice.Extent.Site, slice.Extent) == nil {

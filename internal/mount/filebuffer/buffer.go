@@ -38,8 +38,9 @@ type Upload struct {
 
 // Buffer is the overlay of one file. The zero Buffer is empty.
 type Buffer struct {
-	// slices is sorted and has no overlaps.
-	slices []*pb.Slice
+	// slices is sorted and has no overlaps. With hasHoles, some may lack an extent: see fragment.IsHole.
+	slices   []*pb.Slice
+	hasHoles bool
 	// resident has the bytes of the open extent and of the sealed ones that are not stored yet.
 	resident      map[*pb.Extent][]byte
 	residentBytes int
@@ -123,7 +124,7 @@ func (buffer *Buffer) findSlice(offset uint64) int {
 
 func (buffer *Buffer) overwriteOpenExtent(data []byte, offset uint64) bool {
 	index := buffer.findSlice(offset)
-	if index == len(buffer.slices) {
+	if index == len(buffer.slices) || buffer.open == nil {
 		return false
 	}
 	slice := buffer.slices[index]
@@ -175,7 +176,8 @@ func (buffer *Buffer) MarkStored(extent *pb.Extent) {
 
 // BuildChange returns the change that commits the buffer. No extent may be resident.
 func (buffer *Buffer) BuildChange(base *pb.Inode) *pb.ContentChange {
-	change := &pb.ContentChange{Slices: slices.Clone(buffer.slices), Size: buffer.GetSize(base), MtimeNs: buffer.mtimeNs}
+	change := &pb.ContentChange{Size: buffer.GetSize(base), MtimeNs: buffer.mtimeNs}
+	change.Slices, change.Holes = buffer.splitHoles()
 	if buffer.isTruncated {
 		change.TruncateSize, change.IsReplacement = new(uint64), true
 	}

@@ -43,7 +43,11 @@ func (buffer *Buffer) GetAllocatedBytes(base *pb.Inode) uint64 {
 	if base.OmittedSliceCount > 0 || len(base.Slices)+len(buffer.slices) > maxSummedSlices {
 		return size
 	}
-	for _, fileSlices := range [][]*pb.Slice{base.Slices, buffer.slices} {
+	layers := [][]*pb.Slice{base.Slices, buffer.slices}
+	if buffer.hasHoles {
+		layers = [][]*pb.Slice{buffer.ListSlices(base, 0, size)}
+	}
+	for _, fileSlices := range layers {
 		for _, slice := range fileSlices {
 			storedBytes += uint64(slice.Length)
 		}

@@ -18,7 +18,7 @@ func (buffer *Buffer) ListSlices(base *pb.Inode, start, end uint64) []*pb.Slice 
 	if len(buffer.slices) == 0 {
 		return committed
 	}
-	return fragment.OverlaySlices(committed, fragment.ClipSlices(buffer.slices, start, end))
+	return fragment.PatchSlices(committed, &pb.SlicePatch{RetainedSize: end, Slices: fragment.ClipSlices(buffer.slices, start, end)})
 }
 
 // Read fills output from offset with what is in memory: the resident bytes, inlineContent and the

@@ -89,7 +89,7 @@ func getRequiredAccess(request request) (access permission.Access, isChecked boo
 	case fusedev.OpGetxattr:
 		_, name, _ := parseName[fuse.GetXAttrIn](request)
 		return permission.Read, strings.HasPrefix(name.Name, "user.") || request.hasRootSquash && strings.HasPrefix(name.Name, "trusted.")
-	case fusedev.OpMknod, fusedev.OpMkdir, fusedev.OpSymlink, fusedev.OpLink, fusedev.OpCreate,
+	case fusedev.OpMknod, fusedev.OpMkdir, fusedev.OpSymlink, fusedev.OpLink, fusedev.OpCreate, fusedev.OpTmpfile,
 		fusedev.OpUnlink, fusedev.OpRmdir, fusedev.OpRename, fusedev.OpRename2:
 		return permission.Write | permission.Search, request.hasRootSquash
 	}

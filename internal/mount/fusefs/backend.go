@@ -22,6 +22,7 @@ type Backend interface {
 	GetLossTime(file uint64) clock.Instant
 	SetAttributes(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetAttributes) (volume.Attributes, error)
 	Create(ctx context.Context, caller *pb.Credentials, directory uint64, name string, mode uint32, flags int) (volume.Entry, Handle, error)
+	CreateUnnamed(ctx context.Context, caller *pb.Credentials, directory uint64, mode uint32, flags int) (volume.Attributes, Handle, error)
 	Open(ctx context.Context, caller *pb.Credentials, file uint64, flags int) (Handle, volume.Attributes, error)
 	MakeNode(ctx context.Context, caller *pb.Credentials, directory uint64, name string, mode, rdev uint32) (volume.Entry, error)
 	MakeSymlink(ctx context.Context, caller *pb.Credentials, directory uint64, name, target string) (volume.Entry, error)
@@ -51,6 +52,10 @@ type Handle interface {
 	RecordRefusedStores()
 	BindTruncation(ctx context.Context) context.Context
 	Extend(ctx context.Context, size uint64) error
+	ZeroRange(ctx context.Context, offset, length uint64, keepsSize bool) error
+	ReadForCopy(ctx context.Context, offset, length uint64) (*volume.CopiedRange, error)
+	PrepareCopy(ctx context.Context, copied *volume.CopiedRange) error
+	WriteCopy(ctx context.Context, copied *volume.CopiedRange, offset uint64) error
 	Seek(ctx context.Context, offset uint64, whence int) (uint64, error)
 	Sync(ctx context.Context) error
 	Flush(ctx context.Context, lockOwner uint64) error
@@ -67,6 +72,11 @@ type VolumeBackend struct{ *volume.Volume }
 // Create implements Backend.
 func (backend VolumeBackend) Create(ctx context.Context, caller *pb.Credentials, directory uint64, name string, mode uint32, flags int) (volume.Entry, Handle, error) {
 	return backend.Volume.Create(ctx, caller, directory, name, mode, flags)
+}
+
+// CreateUnnamed implements Backend.
+func (backend VolumeBackend) CreateUnnamed(ctx context.Context, caller *pb.Credentials, directory uint64, mode uint32, flags int) (volume.Attributes, Handle, error) {
+	return backend.Volume.CreateUnnamed(ctx, caller, directory, mode, flags)
 }
 
 // Open implements Backend.

@@ -146,8 +146,7 @@ func (fs *fileSystem) writeFile(request request, continuation *volume.Continuati
 	return err
 }
 
-// allocateRange reserves no space, because each write stores new extents. Applications fall back to
-// writing zeros when punching a hole fails with EOPNOTSUPP.
+// allocateRange reserves no space, because each write stores new extents.
 func (fs *fileSystem) allocateRange(request request) error {
 	input, _ := fusedev.ParseInput[fuse.FallocateIn](request.Request)
 	switch input.Mode {
@@ -155,6 +154,8 @@ func (fs *fileSystem) allocateRange(request request) error {
 		return fs.extendFile(request, fs.files.getState(input.Fh), input.Offset+input.Length)
 	case unix.FALLOC_FL_KEEP_SIZE:
 		return nil
+	case unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE, unix.FALLOC_FL_ZERO_RANGE, unix.FALLOC_FL_ZERO_RANGE | unix.FALLOC_FL_KEEP_SIZE:
+		return fs.zeroRange(request, input)
 	default:
 		return syscall.EOPNOTSUPP
 	}

@@ -390,3 +390,8 @@ func (file *memoryFile) SetLock(ctx context.Context, lock *pb.Lock, wait bool) e
 	<-ctx.Done()
 	return syscall.EINTR
 }
+
+// ReadForCopy leaves each copy to the kernel.
+func (*memoryFile) ReadForCopy(context.Context, uint64, uint64) (*volume.CopiedRange, error) {
+	return nil, volume.ErrCannotShare
+}

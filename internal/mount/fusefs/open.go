@@ -90,7 +90,7 @@ func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, 
 		NeedsNoLease: attributes.IsSealed || flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND,
 		IsAppending:  flags&syscall.O_APPEND != 0 && !isReadOnly(flags),
 		IsWritable:   !isReadOnly(flags), MayStore: flags&syscall.O_ACCMODE == syscall.O_RDWR,
-		IsCreated: request.Opcode == fusedev.OpCreate, Opener: procfs.Thread(request.Pid),
+		IsCreated: request.Opcode != fusedev.OpOpen, Opener: procfs.Thread(request.Pid),
 	}}
 	if !fragment.IsSealed(attributes.ID) {
 		fs.device.RetainRoot()

@@ -21,7 +21,7 @@ var (
 
 // otherProbingCalls also ask for the length of a file's capabilities, and truncate nothing.
 var otherProbingCalls = []int{
-	unix.SYS_FALLOCATE, unix.SYS_FCHOWN, unix.SYS_FCHOWNAT, unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_FGETXATTR,
+	unix.SYS_FALLOCATE, unix.SYS_COPY_FILE_RANGE, unix.SYS_FCHOWN, unix.SYS_FCHOWNAT, unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_FGETXATTR,
 }
 
 // truncatingCalls send a SETATTR that checkTruncation passes without a probe.
@@ -34,7 +34,7 @@ func (fs *fileSystem) recordCapabilityProbe(request request) {
 	isOtherCall := isKnown && slices.Contains(otherProbingCalls, call.Number)
 	isTraceable := isOtherCall || isKnown && slices.Contains(truncatingCalls, call.Number)
 	fs.cache.RecordCapabilityProbe(uninterruptible, request.id, !isOtherCall, isTraceable)
-	if isKnown && call.Number == unix.SYS_FALLOCATE {
+	if isKnown && (call.Number == unix.SYS_FALLOCATE || call.Number == unix.SYS_COPY_FILE_RANGE) {
 		fs.cache.PrepareAllocation(uninterruptible, request.id)
 	}
 }

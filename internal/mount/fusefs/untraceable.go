@@ -23,7 +23,7 @@ func (fs *fileSystem) admitCaller(request request) (release func(), err error) {
 	if request.Pid == 0 && needsTraceableCaller(request) {
 		return nil, fs.refuseCaller(request, "it is outside the mount's PID namespace")
 	}
-	opensMutableFile := (request.Opcode == fusedev.OpOpen || request.Opcode == fusedev.OpCreate) && !fragment.IsSealed(request.id)
+	opensMutableFile := (request.Opcode == fusedev.OpOpen || request.Opcode == fusedev.OpCreate || request.Opcode == fusedev.OpTmpfile) && !fragment.IsSealed(request.id)
 	if !opensMutableFile {
 		return release, nil
 	}
@@ -48,7 +48,7 @@ func needsTraceableCaller(request request) bool {
 	switch request.Opcode {
 	case fusedev.OpOpen, fusedev.OpCreate, fusedev.OpOpendir,
 		fusedev.OpMknod, fusedev.OpMkdir, fusedev.OpSymlink, fusedev.OpLink, fusedev.OpUnlink, fusedev.OpRmdir, fusedev.OpRename, fusedev.OpRename2,
-		fusedev.OpSetattr, fusedev.OpSetxattr, fusedev.OpRemovexattr, fusedev.OpFallocate:
+		fusedev.OpSetattr, fusedev.OpSetxattr, fusedev.OpRemovexattr, fusedev.OpFallocate, fusedev.OpCopyFileRange, fusedev.OpTmpfile:
 		return true
 	case fusedev.OpWrite:
 		input, _ := fusedev.ParseInput[fuse.WriteIn](request.Request)

@@ -17,9 +17,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/protocol/sealedtree"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -331,9 +333,11 @@ func (restorer *trashRestorer) createFragment(ctx context.Context, name *restore
 	file, cluster := reply.Created, &treeCluster{volume: writer, ctx: ctx}
 	writer.drafts.Store(file, nil)
 	defer writer.drafts.Delete(file)
-	if err := sealedtree.ShareExtents(cluster, content.Slices, file, firstFence); err != nil {
+	site := cmp.Or(session.FindGrant(reply, file).GetOwnerSite(), writer.GetSite())
+	if err := sealedtree.ShareExtents(cluster, content.Slices, file, firstFence, site); err != nil {
 		return 0, err
 	}
+	state.RelocateExtents(file, content.Slices, fragment.ListExtents(content.Slices), site)
 	// A commit raises the change time to its modification time, which may be in the future.
 	change := &pb.ContentChange{Slices: content.Slices, Size: template.Size, MtimeNs: min(template.MtimeNs, entry.TimeNs)}
 	commit := newUpdate(caller, &pb.Operation{Fragment: file, Kind: &pb.Operation_CommitWrite{CommitWrite: &pb.CommitWrite{Fence: firstFence, Release: true, Change: change}}})

@@ -79,7 +79,8 @@ func (compactor *compactor) recordContentChange(operations []*pb.Operation, resu
 	for _, operation := range operations {
 		compactor.recordMappedLease(operation)
 		attributes := operation.GetSetAttributes()
-		if len(operation.GetCommitWrite().GetChange().GetSlices()) > 0 || operation.GetWriteThrough().GetExtent() != nil || attributes.GetSize() > 0 {
+		change := operation.GetCommitWrite().GetChange()
+		if len(change.GetSlices())+len(change.GetHoles()) > 0 || operation.GetWriteThrough().GetExtent() != nil || attributes.GetSize() > 0 {
 			request := compactor.queueCompaction(operation.Fragment)
 			request.hasUnreferenced = request.hasUnreferenced || len(result.Unreferenced) > 0
 		}

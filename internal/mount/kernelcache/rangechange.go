@@ -1,0 +1,47 @@
+package kernelcache
+
+import "os"
+
+// After the reply to a copy_file_range(2) or to the zeroing of a range, the kernel truncates the range's pages under the inode's lock, and only
+// then raises its size. Until the reply, such a call is therefore a write, and from then on an extension by fallocate(2).
+
+// BeginRangeChange precedes call's replacement of length bytes at offset. FinishRangeChange must follow.
+func (cache *Cache) BeginRangeChange(file uint64, call *LockedCall, offset, length uint64) *Write {
+	write := cache.BeginWrite(file, uint32(call.thread), offset, int(length), false)
+	write.maxEnd, write.hasLock, write.Call = offset+length, true, call
+	return write
+}
+
+// DropChangedPages follows the change, and precedes any commit of it.
+func (write *Write) DropChangedPages() {
+	var mustDrop bool
+	write.cache.updateNode(write.file, func(node *node) { mustDrop = node.pages.mayHaveOldPages() || len(node.pages.fills) > 0 })
+	if mustDrop {
+		write.cache.dropRange(write.file, write.requested)
+	}
+}
+
+// FinishRangeChange is FinishExtension for a call that has changed bytes with hasEffect, whether or not it raises the size.
+func (write *Write) FinishRangeChange(size uint64, hasEffect bool) {
+	if size > 0 {
+		write.FinishExtension(size)
+	} else {
+		write.recordEnd(0, hasEffect, false)
+	}
+}
+
+// DropZeroedPagesLater drops the pages at both ends of a zeroed range once its call has ended. The kernel zeroes their parts in place
+// whenever that thread runs, which can be after another mount has written them and they have been filled again.
+func (write *Write) DropZeroedPagesLater() {
+	cache, file, pageMask := write.cache, write.file, uint64(os.Getpagesize()-1)
+	var mayHaveFills bool
+	cache.updateNode(file, func(node *node) { mayHaveFills = node.pages.hasHadFills() })
+	if !mayHaveFills || (write.requested.start|write.requested.end)&pageMask == 0 {
+		return
+	}
+	go func() {
+		cache.waitForEnd(file, write.Call)
+		cache.dropRange(file, byteRange{write.requested.start, write.requested.start + 1})
+		cache.dropRange(file, byteRange{write.requested.end - 1, write.requested.end})
+	}()
+}

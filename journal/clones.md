@@ -1,0 +1,38 @@
+# Copies that share extents, holes and unnamed files
+
+`cp` of a cache read and wrote every byte, through the page cache. `unseal` could already commit slices of another file's extents, with a
+reference for each. The question was how an ordinary write can do that.
+
+## Where a copy takes effect
+
+| Option | Result |
+|---|---|
+| A mutation at the owners, across both files | Atomic, but a transaction with the source, which may be at another site. Each call would need its own rules for the kernel's size, mappings, lost locks and unknown outcomes. |
+| A commit during the call | An extent that was freed since the read makes that commit a refusal, which a mount repeats for good. |
+| **Slices in the target's buffer** | Chosen. From then on it is a buffered write, so all those rules hold unchanged. |
+
+The source is read first, and no lock of it is held afterwards, so two copies in opposite directions cannot deadlock. A buffered copy must keep its
+extents until its commit, although the target's inode does not name them yet. So a reference has the fence of the target's write lease, and the auditor keeps it as it keeps an
+extent that was stored under that fence. The write checks that the lease is still the same. Any failure before that gives `EOPNOTSUPP`, and the kernel copies the bytes.
+
+The references go to the target's site during the call, at most 256 MiB of foreign bytes at a time. Leaving that to the commit would make one `close` carry 100 GB,
+and a cut would then block a file that the site owns. Up to 64 KiB are copied as bytes. A refused `AddReferences` can leave a row for an extent that no longer exists, which keeps no bytes.
+
+## The kernel
+
+`__fuse_copy_file_range` truncates whole pages of the target after the reply, with any store that a mapping has made in them. So a copy is served only if it starts at a page
+boundary and ends at one or at the end of the file; XFS and Btrfs share under the same condition. Kernels without the check of `outarg.size` drop all pages after a copy of 0 bytes at
+offset 0, so the end of the source is left to the kernel too. The truncation precedes the new size, with `FUSE_I_SIZE_UNSTABLE` set, exactly as in `fallocate`. The call is therefore a write until
+its reply, and an extension afterwards.
+
+Punching zeroes partial pages in place after the reply, whenever its thread runs. The mount drops those two pages again once the call has ended.
+
+## Holes
+
+A hole is a slice without an extent, in the buffer and in `SlicePatch`, and is never stored. Inline content would show through it, so the part of a hole within the
+inline length is written as zeros. Only ranges with data get holes, so punching a sparse petabyte costs nothing.
+
+## Unnamed files
+
+`O_TMPFILE` creates an orphan with `is_linkable`, in the directory's shard. The operation on the directory only checks the permission, so it recalls no lease.
+The orphan collector treats it like any unlinked file. A restore from the [trash](trash.md) uses it to give a file its name last.
