@@ -80,3 +80,28 @@ func TestLoadFollowsAStalePointer(t *testing.T) {
 		sim.network.isDropped = nil
 	})
 }
+
+func TestLoadsOfAPushedSubtreeTakeOneRoundTrip(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 2, shardCount: 4, oneWayDelay: longOneWayDelay})
+		owner, far := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+		path := []uint64{fragment.RootID}
+		owner.runTask(func() {
+			for range 4 {
+				path = append(path, owner.createFragment(subject{path[len(path)-1], "a"}, syscall.S_IFDIR))
+			}
+		})
+		sim.runFor(2 * time.Second)
+		duration := far.measureTask(func() {
+			for _, directory := range path[1:] {
+				load := &pb.Load{Fragments: []uint64{directory}, MaxEntries: 10, PushedBytes: 64 << 10}
+				if reply := far.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_Load{Load: load}}); len(reply.Grants) != 1 || !reply.Grants[0].HasAllEntries {
+					sim.reportViolation("the load of %s returned %v, expected its listing", fragment.Format(directory), reply)
+				}
+			}
+		})
+		if duration >= 4*longOneWayDelay {
+			sim.reportViolation("the loads of four levels took %v", duration)
+		}
+	})
+}

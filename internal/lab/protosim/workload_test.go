@@ -131,6 +131,7 @@ func (load *workload) openRandomFile(mount *mount) {
 func (load *workload) loadRandomFragments(mount *mount) {
 	ids := load.drawShardFragments()
 	request := &pb.Load{Fragments: ids, MaxContent: uint32(load.sim.random.IntN(32)), MaxEntries: uint32(load.sim.random.IntN(8)), ListedFileBytes: 1 << 10, AvoidsWan: load.sim.drawChance(0.2)}
+	request.PushedBytes = uint32(len(ids)%2) << 16
 	startTime := load.sim.loop.GetElapsedTime()
 	_, err := mount.session.Load(context.Background(), request, pb.Class_CLASS_PREFETCH)
 	mount.checkReply(ids[0], request, startTime, new(pb.Reply), err)

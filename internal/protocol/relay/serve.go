@@ -101,7 +101,7 @@ func (relay *Relay) delayLoad(id uint64, duration time.Duration) {
 
 // loadFragments asks the leader for those fragments of load that are not in flight, and waits for all.
 func (relay *Relay) loadFragments(load *pb.Load, class pb.Class) (wanBytes uint64) {
-	own := &pb.Load{MaxContent: load.MaxContent, MaxEntries: load.MaxEntries, ListedFileBytes: load.ListedFileBytes, AvoidsWan: load.AvoidsWan}
+	own := &pb.Load{MaxContent: load.MaxContent, MaxEntries: load.MaxEntries, ListedFileBytes: load.ListedFileBytes, PushedBytes: load.PushedBytes, AvoidsWan: load.AvoidsWan}
 	for _, id := range load.Fragments {
 		if end, _ := relay.loadBackoffs.Peek(id); !relay.isLoading[id] && relay.host.Now() >= end && !relay.isClosing {
 			own.Fragments, relay.isLoading[id] = append(own.Fragments, id), true
@@ -135,7 +135,7 @@ func (relay *Relay) buildLoaded(id, known uint64, load *pb.Load) *pb.Grant {
 
 // loadMissing loads those of ids that the relay lacks, with the limits of load.
 func (relay *Relay) loadMissing(ids []uint64, load *pb.Load, class pb.Class) (wanBytes uint64, isMissing bool) {
-	missing := &pb.Load{MaxContent: load.MaxContent, MaxEntries: load.MaxEntries, ListedFileBytes: load.ListedFileBytes, AvoidsWan: load.AvoidsWan}
+	missing := &pb.Load{MaxContent: load.MaxContent, MaxEntries: load.MaxEntries, ListedFileBytes: load.ListedFileBytes, PushedBytes: load.PushedBytes, AvoidsWan: load.AvoidsWan}
 	missing.Fragments = slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return relay.buildLoaded(id, 0, load) != nil })
 	return relay.loadFragments(missing, class), len(missing.Fragments) > 0
 }

@@ -41,7 +41,9 @@ func (proxy *siteCache) loadFromOwners(load *pb.Load, class pb.Class, restoredBy
 			continue
 		}
 		if bySite[site] == nil {
-			bySite[site] = &remoteLoad{request: &pb.Load{MaxContent: load.MaxContent, MaxEntries: load.MaxEntries, ListedFileBytes: load.ListedFileBytes}}
+			bySite[site] = &remoteLoad{request: &pb.Load{
+				MaxContent: load.MaxContent, MaxEntries: load.MaxEntries, ListedFileBytes: load.ListedFileBytes, PushedBytes: load.PushedBytes,
+			}}
 		}
 		started := bySite[site]
 		started.request.Fragments = append(started.request.Fragments, id)
@@ -58,6 +60,24 @@ func (proxy *siteCache) loadFromOwners(load *pb.Load, class pb.Class, restoredBy
 		for !running.isFinished {
 			proxy.scheduler.Wait(&running.finished, task.Never)
 			proxy.scheduler.Yield()
+		}
+	}
+	return wanBytes
+}
+
+// loadOrReceivePushes is loadFromOwners for a load with pushed_bytes, and returns as soon as the site has all its fragments. The mount
+// asks for a subdirectory when its parent arrives, which is just before its push, and would wait a whole round trip for the reply.
+func (proxy *siteCache) loadOrReceivePushes(load *pb.Load, class pb.Class) (wanBytes int) {
+	isFinished := false
+	proxy.scheduler.Go(func() {
+		wanBytes, isFinished = proxy.loadFromOwners(load, class, maxRestoredBytes, false), true
+		for _, id := range load.Fragments {
+			proxy.changed.Notify(id)
+		}
+	})
+	for _, id := range load.Fragments {
+		for !isFinished && !proxy.isLoaded(id, load) {
+			proxy.changed.Wait(proxy.scheduler, id, task.Never)
 		}
 	}
 	return wanBytes

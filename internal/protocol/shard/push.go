@@ -60,6 +60,18 @@ func selectNeighbors(directory uint64, entries []*pb.Entry, read *pb.Read) []*pb
 	return slices.DeleteFunc(slices.Clone(entries), func(entry *pb.Entry) bool { return !bytes.Equal(entry.Name, read.Name) })
 }
 
+// pushBelowGrants pushes the subdirectories of each directory of grants to site, with budget for each. The root's belong to unrelated users.
+func (server *prefetchServer) pushBelowGrants(grants []*pb.Grant, site uint32, budget int) {
+	if budget = min(budget, maxPushBytes/max(len(grants), 1)); budget == 0 || site == server.config.Site {
+		return
+	}
+	for _, grant := range grants {
+		if grant.Inode.Id != fragment.RootID {
+			server.pushSubdirectories(grant.Entries, site, budget)
+		}
+	}
+}
+
 func (server *prefetchServer) pushSubdirectories(entries []*pb.Entry, site uint32, budget int) {
 	subdirectories := slices.DeleteFunc(slices.Clone(entries), func(entry *pb.Entry) bool { return !fragment.IsDirectory(entry.Child) })
 	subdirectories = subdirectories[:min(len(subdirectories), max(budget, 0)/minPushBytes)]

@@ -200,7 +200,11 @@ func (server *readServer) serveLoad(request *pb.Message, load *pb.Load) *pb.Repl
 		return makeErrno(syscall.EINVAL)
 	}
 	reply, holder := new(pb.Reply), getHolder(request.From)
-	if request.From.Site == server.config.Site && !load.GetAvoidsWan() {
+	switch isLocal := request.From.Site == server.config.Site; {
+	case !isLocal || load.GetAvoidsWan():
+	case load.GetPushedBytes() > 0:
+		reply.WanBytes = uint64(server.siteCache.loadOrReceivePushes(load, request.Class))
+	default:
 		reply.WanBytes = uint64(server.siteCache.loadFromOwners(load, request.Class, maxRestoredBytes, false))
 	}
 	if load.GetIsForSite() {
@@ -214,6 +218,7 @@ func (server *readServer) serveLoad(request *pb.Message, load *pb.Load) *pb.Repl
 			server.peers.addLinkEstimate(reply, peer.site)
 		}
 	} else {
+		server.prefetch.pushBelowGrants(reply.Grants, request.From.Site, int(load.GetPushedBytes()))
 		for _, id := range server.view.ListUnowned(slices.DeleteFunc(slices.Clone(load.Fragments), func(id uint64) bool { return !server.isValidID(id) })) {
 			reply.Moves = append(reply.Moves, server.locator.locateFragment(id))
 		}

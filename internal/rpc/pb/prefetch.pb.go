@@ -39,7 +39,9 @@ type Load struct {
 	// avoids_wan omits what the sender's site would have to ask another site for.
 	AvoidsWan bool `protobuf:"varint,6,opt,name=avoids_wan,json=avoidsWan,proto3" json:"avoids_wan,omitempty"`
 	// is_for_site leaves the leases at the sender's site. The reply has no grants.
-	IsForSite     bool `protobuf:"varint,7,opt,name=is_for_site,json=isForSite,proto3" json:"is_for_site,omitempty"`
+	IsForSite bool `protobuf:"varint,7,opt,name=is_for_site,json=isForSite,proto3" json:"is_for_site,omitempty"`
+	// pushed_bytes is the budget, for each directory that crosses the WAN, with which its owner pushes the directories below it.
+	PushedBytes   uint32 `protobuf:"varint,8,opt,name=pushed_bytes,json=pushedBytes,proto3" json:"pushed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +123,13 @@ func (x *Load) GetIsForSite() bool {
 		return x.IsForSite
 	}
 	return false
+}
+
+func (x *Load) GetPushedBytes() uint32 {
+	if x != nil {
+		return x.PushedBytes
+	}
+	return 0
 }
 
 // Push asks a shard of the sender's site to grant leases on a directory and its smallest files to its
@@ -643,7 +652,7 @@ var File_prefetch_proto protoreflect.FileDescriptor
 
 const file_prefetch_proto_rawDesc = "" +
 	"\n" +
-	"\x0eprefetch.proto\x12\x06roamfs\x1a\x0efragment.proto\"\x81\x02\n" +
+	"\x0eprefetch.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xa4\x02\n" +
 	"\x04Load\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12.\n" +
 	"\x13known_data_versions\x18\x02 \x03(\x04R\x11knownDataVersions\x12\x1f\n" +
@@ -654,7 +663,8 @@ const file_prefetch_proto_rawDesc = "" +
 	"\x11listed_file_bytes\x18\x05 \x01(\rR\x0flistedFileBytes\x12\x1d\n" +
 	"\n" +
 	"avoids_wan\x18\x06 \x01(\bR\tavoidsWan\x12\x1e\n" +
-	"\vis_for_site\x18\a \x01(\bR\tisForSite\"Y\n" +
+	"\vis_for_site\x18\a \x01(\bR\tisForSite\x12!\n" +
+	"\fpushed_bytes\x18\b \x01(\rR\vpushedBytes\"Y\n" +
 	"\x04Push\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1f\n" +

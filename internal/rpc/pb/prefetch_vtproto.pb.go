@@ -30,6 +30,7 @@ func (m *Load) CloneVT() *Load {
 	r.ListedFileBytes = m.ListedFileBytes
 	r.AvoidsWan = m.AvoidsWan
 	r.IsForSite = m.IsForSite
+	r.PushedBytes = m.PushedBytes
 	if rhs := m.Fragments; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -270,6 +271,11 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PushedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PushedBytes))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsForSite {
 		i--
@@ -805,6 +811,9 @@ func (m *Load) SizeVT() (n int) {
 	if m.IsForSite {
 		n += 2
 	}
+	if m.PushedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PushedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1241,6 +1250,25 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsForSite = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PushedBytes", wireType)
+			}
+			m.PushedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PushedBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2551,6 +2579,25 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsForSite = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PushedBytes", wireType)
+			}
+			m.PushedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PushedBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
