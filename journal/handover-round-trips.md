@@ -37,7 +37,7 @@ no guess fetches the rest of a recorded file. Together: **365 to 85 MB**, and 11
 | An *excerpt*: the concatenated ranges as an extent whose ID is their SHA-256 | Chosen. Coalescing, priorities, checksums and eviction work unchanged. The source verifies whole blocks before it cuts them. |
 
 The price is that an excerpt serves only a reader who knows it. The second machine first waited 0.21 s for the WAN, because it read its second file before the set
-had arrived. The first 128 accesses therefore get whole blocks. That costs `bench loaders records` much of its 66 MB for 8 MB read, since each of those accesses is one MiB.
+had arrived. The first 128 accesses therefore get whole blocks.
 
 ## Starting Python
 
@@ -57,3 +57,12 @@ compressed with MinLZ, keeps images from the encoder. Moves are not compressed: 
   run of lower priority replaces it, and the node joins the two fetches.
 - **`open_stage` waits for the link.** On 32 cores its last wait ends at 0.58 s, and it still takes 1.2 s, against 0.54 s on a second machine and 0.33 s on the local disk.
   The mount then replays names into the kernel, and uses 12 CPU seconds per load. That remainder was not profiled on 32 cores.
+
+## Order within the first round trip
+Traces on five cores, with the link slowed by three.
+
+| Observation | Change | Its own gain |
+|---|---|---|
+| The replay requested 37 MB at once, from as many goroutines, so the set's order was lost. The shot's animation, its third file, arrived after 0.53 s instead of 0.33 s. Raising its priority takes a whole round trip. | The lead grows from 2 MiB at four times the link's rate. | The application opens assets from 0.33 s on. On 32 cores its last wait ends at 0.45 s instead of 0.58 s. |
+| A miss of 0.2 ms rewound the replay, and all 3,600 members were requested twice. The planner had found the file cached, and stamped that with the start of its round, before the miss. | A loss needs a miss 50 ms after the request. | 7,301 to 3,554 members requested |
+| The first 128 accesses got whole blocks, each for up to a MiB of scattered pages. | They may add at most 16 MiB. | `records`: 66 to 26 MB, and 1.10 to 0.85 s. Its second machine still needs no WAN. |

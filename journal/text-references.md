@@ -30,10 +30,23 @@ Single runs on four cores of a shared machine, with 16 threads in OpenUSD.
 The last row was meant to repair what 32 cores showed: `read_attributes` took 1.0 to 2.6 s instead of 0.5 s. My explanation was that the application overtook the walks, the textures
 of the materials that it had opened were queued before the geometry, and one thread then waited a round trip for each mesh.
 
-## Not solved
-**On 32 cores the unseen shot gains nothing**, although its sibling goes from 4.82 to 2.95 s. With another seed, alternately with ca6a3b1b, it took 7.05 s against 6.91 s,
-and `read_attributes` still 2.2 to 2.7 s against 0.8 to 3.0 s. It moved 474 to 919 MB, so guesses ran too. Four cores do not show this, and those runs had no trace.
-Two causes fit. The lead of 16 round trips ends among the textures, so geometry that is found later is not admitted. And the rest of a file that the application
-opens before its walk arrives needs credit, which is cleared while references are followed. Fetching the rest of each opened file without credit would cover both.
+## The unseen shot on 32 cores
+It took 7.05 s with references and 6.91 s without, and I blamed the lead and the credit. **The main cause was the measurement.** Its script restarted a stored cluster and began
+2 s later. After 5 s the leaders return to their preferred nodes, and each new leader ends all leases, in the middle of the load. With a wait of 8 s, the same code took 4.4 and 4.7 s.
 
-A texture is fetched whole, since nothing tells its tiles. The unseen shot's 318 MB take 2.5 s of the link, after about 0.6 s of dependent round trips.
+A trace of each access and request then showed the following. To see an idle machine's order of events on five cores, the link ran at a third of its speed, with three times
+its round trip and the predictor's timeouts.
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| `resolve_udims` took 1.9 to 2.2 s, against 0.35 s with a recorded set. 60,000 lookups fail, and the lookahead starts anew in each directory. | Names that have failed in two directories of a wildcard are replayed in the others. | See docs/benchmarks.md; 1.76 to 1.43 s on five cores |
+| A text of 1 to 64 KiB was scanned when it was opened, a round trip before its content arrived. If the planner won that race, the references were lost, and guesses ran instead. | The scan waits for the content. | A sibling moved 125 MB instead of 261 MB, in the runs that lost the race |
+| Each level below an asset cost a round trip. | `Load.pushed_bytes`: the owner pushes the small subtree, and a load that races with its push ends at the push. | The first textures are requested after 0.35 s instead of 0.5 s |
+| A file that was opened before its walk arrived had no credit for its rest. | Such a segment needs none. | One round trip of a sibling; not measured alone |
+| Geometry that was found late queued behind textures. | Waiting pages are sorted by their depth. | Not measured alone |
+| A lead of 16 round trips ended before the last 30 MB of textures. The application then stalled, and its credit started 40 MB of guesses. | The lead grows to 32. | 388 to 358 MB |
+
+The first, second and third of these were not what the last entry of this file had expected.
+
+A texture is fetched whole, since nothing tells its tiles. The unseen shot's 320 MB take 2.6 s of the link, after about 0.4 s of dependent round trips.
+Learning the tiles from the first textures was rejected: the application reads them when two thirds have already arrived.

@@ -47,6 +47,9 @@ func (plan *planner) replayMissingNames(running *replay) {
 	if plan.nameReplayer == nil {
 		return
 	}
+	if running.follower != nil {
+		plan.replayProbes(&running.follower.probes)
+	}
 	names := &running.names
 	var ids []uint64
 	for ; names.cursor < running.cursor; names.cursor++ {

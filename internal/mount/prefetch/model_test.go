@@ -143,7 +143,7 @@ func (sim *model) advanceTime() {
 		}
 	}
 	sim.transfers = slices.DeleteFunc(sim.transfers, func(next *transfer) bool { return next.hasEnded })
-	if isDue := time.Duration(sim.now)%(5*tick) == 0; isDue && sim.isChanged || time.Duration(sim.now)%idlePlanInterval == 0 {
+	if isDue := time.Duration(sim.now)%(5*tick) == 0; isDue && (sim.isChanged || sim.plan.isRamping) || time.Duration(sim.now)%idlePlanInterval == 0 {
 		sim.isChanged = false
 		for _, next := range sim.plan.planRequests(sim.now) {
 			sim.startRequest(next)

@@ -53,7 +53,8 @@ type Access struct {
 	Directory uint64
 	Inode     *pb.Inode
 	Site      uint32
-	// Offset and Length are those of a read. For KindClose, Offset is the end of the reads from the file's start.
+	// Offset and Length are those of a read. For KindClose, Offset is the end of the reads from the file's start. A failed
+	// lookup has the Length of its name, so that the first one of another series of names counts as no repetition.
 	Offset uint64
 	Length int
 	// MissedAt is when the call began to wait for a request, or 0. MissedSite has what it waited for.
@@ -96,6 +97,8 @@ type planner struct {
 	evidence
 	recorder
 	replays []*replay
+	// isRamping states that a replay needs another round after rampInterval, even if nothing happens.
+	isRamping bool
 	// scans wait for a stall on the WAN. lastWANStall is the end of the latest one, or 0.
 	scans        []queuedScan
 	lastWANStall clock.Instant
@@ -191,7 +194,7 @@ func (plan *planner) observeAccess(access *Access) {
 		used := plan.getFile(inode.Id, plan.getDirectory(inode.Links[0].Directory, 0), inode.Links[0].Name)
 		used.inode, used.site = omitXattrs(inode), access.Site
 		plan.visitFile(used, plan.now)
-		plan.observeFile(used, access, stalled, isPredicted)
+		plan.observeFile(used, access, stalled, isRecorded)
 	}
 }
 
@@ -234,7 +237,7 @@ func (plan *planner) checkEvidence(access *Access, roundTrip time.Duration) {
 }
 
 // observeFile takes the account that access stalled on, or nil.
-func (plan *planner) observeFile(used *file, access *Access, stalled *account, isPredicted bool) {
+func (plan *planner) observeFile(used *file, access *Access, stalled *account, isRecorded bool) {
 	if access.Kind == KindLookup {
 		if !used.hasContent {
 			plan.refreshFile(used)
@@ -249,7 +252,7 @@ func (plan *planner) observeFile(used *file, access *Access, stalled *account, i
 			plan.observeSequence(used)
 		}
 
-		if used.refundBytes(math.MaxInt64); used.site != plan.site && !isPredicted && used.inode.Size <= uint64(plan.getAccount(used.site).stallBytes) {
+		if used.refundBytes(math.MaxInt64); used.site != plan.site && !isRecorded && used.inode.Size <= uint64(plan.getAccount(used.site).stallBytes) {
 			plan.queueSegment(used, 0, plan.getAccount(used.site))
 		}
 	}

@@ -92,6 +92,8 @@ func (prefetcher *Prefetcher) isRepetition(access *Access) bool {
 	}
 	if access.Kind == KindRead {
 		key[2], key[3] = access.Offset/workingset.PageLength, (access.Offset+uint64(access.Length))/workingset.PageLength
+	} else {
+		key[2] = uint64(access.Length)
 	}
 	hash := maphash.Comparable(prefetcher.seed, key)
 	slot := &prefetcher.recent[hash%uint64(len(prefetcher.recent))]
@@ -179,6 +181,10 @@ func (prefetcher *Prefetcher) runPlanner() {
 			return
 		}
 		time.Sleep(max(planPauseFactor*clock.Now().Sub(start), minPlanPause))
+		if plan.isRamping { // Shorter rounds would only split the batches.
+			time.Sleep(rampInterval - clock.Now().Sub(start))
+			continue
+		}
 		select {
 		case <-prefetcher.wakeup:
 		case <-ticker.C:

@@ -33,6 +33,8 @@ const (
 	earlyFileCount = 16
 	// referencedFileBytes of its files come with each directory on the way.
 	referencedFileBytes = 64 << 10
+	// referencedTreeBytes of the directories below it come to the site. The walks of a small subtree then need one round trip, not one for each level.
+	referencedTreeBytes = 64 << 10
 )
 
 // queuedScan is a file that an application has read.
@@ -51,21 +53,17 @@ type walk struct {
 	fileDepth, linkCount int
 }
 
-// referencedFile is a file whose pages wait for the walks of a lower fileDepth, which lead to what is needed earlier.
-type referencedFile struct {
-	member    *replayedMember
-	fileDepth int
-}
-
 // follower is the part of a replay whose set grows by the references that are found.
 type follower struct {
 	walks []walk
-	files []referencedFile
+	// files have pages that wait for the walks of a lower fileDepth, which lead to what is needed earlier.
+	files []*replayedMember
 	// isFollowed has the files that have been scanned or queued.
 	isFollowed map[uint64]bool
-	// maxDepth is the highest fileDepth so far. hasNewOpens states that an application has opened a member since the last round.
-	maxDepth    int
-	hasNewOpens bool
+	// maxDepth is the highest fileDepth so far. isUnsorted states that the ranks of the replay's waiting pages may be out of order.
+	maxDepth   int
+	isUnsorted bool
+	probes     probePredictor
 }
 
 // observeText queues the file of access if the application has read it to its end. Inline content is read at the open.
@@ -126,7 +124,9 @@ func (plan *planner) planScans() {
 		fileDepth = min(max(running.follower.maxDepth, 1), maxReferenceDepth/2)
 	}
 	plan.scans = slices.DeleteFunc(plan.scans, func(scan queuedScan) bool {
-		isExpired, isDue := plan.now.Sub(scan.readAt) > activeTimeout, isIncomplete || !plan.isRecorded(scan.inode.Id)
+		// Inline content that is too long to come with its directory arrives a round trip after the open.
+		hasContent := len(scan.inode.Slices) > 0 || plan.view.GetCached(scan.inode.Id).HasData
+		isExpired, isDue := plan.now.Sub(scan.readAt) > activeTimeout, hasContent && (isIncomplete || !plan.isRecorded(scan.inode.Id))
 		if isDue && !isExpired {
 			plan.scanFile(plan.getFollowingReplay(), scan.inode, fileDepth)
 		}
@@ -176,11 +176,11 @@ func (plan *planner) prependPath(current *walk, path string) bool {
 }
 
 // getRank orders the pages of a follower's members. The rest of a file that an application has opened comes first.
-func (member *replayedMember) getRank(fileDepth int) int {
+func (member *replayedMember) getRank() int {
 	if member.isOpened {
 		return 0
 	}
-	return fileDepth
+	return member.fileDepth
 }
 
 // followReferences advances the walks as far as the mount has their fragments, and adds those that it lacks to the set.
@@ -195,26 +195,31 @@ func (plan *planner) followReferences(running *replay) {
 		}
 	}
 	state.walks = waiting
-	if state.hasNewOpens {
-		state.hasNewOpens = false
-		getRank := func(index int) int { return running.states[running.set.Accesses[index].Member].getRank(1) }
-		slices.SortStableFunc(running.waiting, func(a, b int) int { return getRank(a) - getRank(b) })
-	}
-	slices.SortStableFunc(state.files, func(a, b referencedFile) int { return a.member.getRank(a.fileDepth) - b.member.getRank(b.fileDepth) })
+	slices.SortStableFunc(state.files, func(a, b *replayedMember) int { return a.getRank() - b.getRank() })
 	count := 0
 	if len(running.waiting) == 0 && running.cursor == len(running.isUsed) { // The link has room.
 		count = min(len(state.files), earlyFileCount)
 	}
-	for count < len(state.files) && state.files[count].member.getRank(state.files[count].fileDepth) <= minDepth {
+	for count < len(state.files) && state.files[count].getRank() <= minDepth {
 		count++
 	}
 	for _, file := range state.files[:count] {
-		for unitIndex, pages := range workingset.IterateUnits(0, int(file.member.inode.GetSize())) {
-			running.set.AddPages(file.member.Member, unitIndex, pages)
+		for unitIndex, pages := range workingset.IterateUnits(0, int(file.inode.GetSize())) {
+			running.set.AddPages(file.Member, unitIndex, pages)
 		}
 	}
-	state.files, state.hasNewOpens = state.files[count:], state.hasNewOpens || count > 0 && state.files[0].member.isOpened
+	state.files, state.isUnsorted = state.files[count:], state.isUnsorted || count > 0
 	running.addAccesses(plan.maxNodeCount)
+}
+
+// sortWaitingPages lets the pages of a follower that were found late pass those of a higher rank.
+func (running *replay) sortWaitingPages() {
+	if running.follower == nil || !running.follower.isUnsorted {
+		return
+	}
+	running.follower.isUnsorted = running.cursor < len(running.isUsed)
+	getRank := func(index int) int { return running.states[running.set.Accesses[index].Member].getRank() }
+	slices.SortStableFunc(running.waiting, func(a, b int) int { return getRank(a) - getRank(b) })
 }
 
 // getReferencedMember returns the member for template, and what the mount has of it. isPending reports that more is on its way.
@@ -279,11 +284,11 @@ func (plan *planner) enterFile(running *replay, current *walk, member *replayedM
 		state.isFollowed[member.ID] = true
 		plan.addWalks(running, current.directory, scanReferences(cached.Content), current.fileDepth+1)
 	case cached.Inode.Size <= maxReferencedLength && !member.hasPages && cached.Site != plan.site:
-		member.hasPages, member.inode = true, omitXattrs(cached.Inode)
+		member.hasPages, member.inode, member.fileDepth = true, omitXattrs(cached.Inode), current.fileDepth
 		if known := plan.files[member.ID]; known != nil && known.isOpened { // The application was faster than the walk.
-			member.isOpened, state.hasNewOpens = true, true
+			member.isOpened = true
 		}
-		state.files = append(state.files, referencedFile{member, current.fileDepth})
+		state.files = append(state.files, member)
 	}
 	return false
 }
@@ -297,6 +302,9 @@ func (state *follower) addMatches(prefix walk, entries []*pb.Entry) {
 		if end++; end-first > maxPrefixMatchCount {
 			return
 		}
+	}
+	if end > first {
+		state.probes.addPrefix(prefix.directory, prefix.components[0])
 	}
 	for _, entry := range entries[first:end] {
 		prefix.components, prefix.isPrefix = []string{string(entry.Name)}, false

@@ -14,22 +14,31 @@ const (
 	// A replay may have initialLeadStalls of unused bytes. Each use of the set has saved a stall and allows one more,
 	// up to maxLeadStalls. On a short link a stall counts as minLeadStep.
 	initialLeadStalls = 2
-	maxLeadStalls     = 16
+	maxLeadStalls     = 32
 	minLeadStep       = 8 << 20
+	// The lead of a recorded set grows from initialRampBytes at rampFactor times the link's rate, in steps of rampInterval. The requests of one
+	// round reach the link in any order, so the first files would otherwise wait behind two round trips of later ones.
+	initialRampBytes = 2 << 20
+	rampFactor       = 4
+	rampInterval     = 4 * time.Millisecond
 	// A replay pauses after replayPause without a use of its set, and ends after replayTimeout.
 	replayPause    = 3 * time.Second
 	replayTimeout  = 30 * time.Second
 	maxReplayCount = 8
 	// minRewindInterval separates the first two rewinds of a replay, and doubles with each further one.
 	minRewindInterval = 250 * time.Millisecond
+	// minLossDelay is the least time from the end of a request to a miss that shows its loss. The planner's time is that of its round's start.
+	minLossDelay = 50 * time.Millisecond
 	// The first forgivenStallCount stalls that a replay has not predicted earn no credit. A scene has changed a little since
 	// its recording, and one stall's guesses would take as much of the link as the replay.
 	forgivenStallCount = 2
 	// A replay fetches whole blocks once the applications have stalled on other pages of maxInexactCount units that it has
 	// fetched. They read other tiles than the recorded ones, and those are often adjacent.
 	maxInexactCount = 4
-	// The first minExactIndex accesses get whole blocks. An application makes them before the set has arrived, and so asks its site for those.
-	minExactIndex = 128
+	// Up to maxInexactIndex of the first accesses get whole blocks, which may add maxInexactBytes to their pages. An application
+	// makes them before the set has arrived, and so asks its site for those blocks.
+	maxInexactIndex = 128
+	maxInexactBytes = 16 << 20
 )
 
 // setKey is where a working set is stored.
@@ -51,9 +60,9 @@ type replay struct {
 	isUsed []bool
 	cursor int
 	// unusedBytes is the cost of the admitted accesses that have not been used.
-	unusedBytes int64
-	useCount    int
-	lastUse     clock.Instant
+	unusedBytes        int64
+	useCount           int
+	startedAt, lastUse clock.Instant
 	// waiting has the admitted accesses to pages that have not been requested, in order.
 	waiting []int
 	// mountBytes has been requested for the mount's memory and has not been used.
@@ -71,7 +80,9 @@ type replay struct {
 	// forgivenCount counts up to forgivenStallCount. inexact has the indices of up to maxInexactCount accesses.
 	forgivenCount int
 	inexact       []int
-	names         nameReplay
+	// firstExactIndex is that of the first access for which only its pages are fetched.
+	firstExactIndex int
+	names           nameReplay
 	// follower is nil for a recorded set.
 	follower *follower
 }
@@ -82,9 +93,9 @@ type replayedMember struct {
 	inode               *pb.Inode
 	site                uint32
 	isLoaded, isRenamed bool
-	// hasPages states that a follower fetches the whole file.
-	hasPages bool
-	isOpened bool
+	// hasPages states that a follower fetches the whole file, which a walk with fileDepth has found.
+	hasPages, isOpened bool
+	fileDepth          int
 }
 
 func getAccessCost(access workingset.Access) int64 {
@@ -106,15 +117,24 @@ func (plan *planner) startReplay(key setKey, set *workingset.Set) {
 	if plan.findReplay(key) != nil {
 		return
 	}
-	plan.addReplay(key, set)
+	plan.addReplay(key, set).firstExactIndex = getFirstExactIndex(set)
 	plan.segments = nil
 	plan.clearCredit() // The stalls so far were on the way to this set.
+}
+
+// getFirstExactIndex depends only on set, so that the machines of a site ask for the same excerpts.
+func getFirstExactIndex(set *workingset.Set) (index int) {
+	for addedBytes := int64(0); index < min(len(set.Accesses), maxInexactIndex) && addedBytes < maxInexactBytes; index++ {
+		pages := set.Accesses[index].Pages
+		addedBytes += pages.GetBlockByteCount() - pages.GetByteCount()
+	}
+	return index
 }
 
 // addReplay also ends the replay of the references, which either is the one that has paused or knows less than a recorded set.
 func (plan *planner) addReplay(key setKey, set *workingset.Set) *replay {
 	started := &replay{
-		key: key, set: set, lastUse: plan.now,
+		key: key, set: set, startedAt: plan.now, lastUse: plan.now,
 		members: map[uint64]*replayedMember{}, states: map[*workingset.Member]*replayedMember{}, byName: map[setKey]*replayedMember{},
 	}
 	started.addAccesses(plan.maxNodeCount)
@@ -157,7 +177,10 @@ func (plan *planner) observeReplays(access *Access) (isPredicted, isRecorded boo
 			continue
 		}
 		if running.follower != nil && !member.isOpened && (access.Kind == KindOpen || access.Kind == KindRead) {
-			member.isOpened, running.follower.hasNewOpens = true, true
+			member.isOpened, running.follower.isUnsorted = true, running.follower.isUnsorted || member.hasPages
+		}
+		if running.follower != nil && plan.nameReplayer != nil && access.Inode == nil {
+			running.follower.probes.observeFailedLookup(access.Directory, plan.nameReplayer)
 		}
 		isCovered := plan.markUsed(running, member, access, 0, workingset.Pages{})
 		if access.Kind == KindRead && len(access.Inode.Slices) > 0 {
@@ -226,7 +249,7 @@ func (plan *planner) markUsed(running *replay, member *replayedMember, used *Acc
 	}
 	// A read of extents misses their pages, not the member. Pages that were copied only to the site cost a short miss.
 	isMissed := used.MissedAt != 0 && access.IsMember() != (used.Kind == KindRead && len(used.Inode.Slices) > 0)
-	if finishedAt := running.finishedAt[index]; isMissed && finishedAt != 0 && finishedAt <= used.MissedAt && (access.IsMember() || plan.isWANStall(used)) {
+	if finishedAt := running.finishedAt[index]; isMissed && finishedAt != 0 && finishedAt.Add(minLossDelay) <= used.MissedAt && (access.IsMember() || plan.isWANStall(used)) {
 		running.rewindCursor(plan.now)
 	}
 	// References that are never used can exhaust the lead, and the guesses must then take over.
@@ -250,6 +273,7 @@ func (running *replay) rewindCursor(now clock.Instant) {
 }
 
 func (plan *planner) planReplays() {
+	plan.isRamping = false
 	plan.replays = slices.DeleteFunc(plan.replays, func(running *replay) bool { return plan.now.Sub(running.lastUse) > replayTimeout })
 	for _, running := range slices.Backward(plan.replays) {
 		if plan.now.Sub(running.lastUse) < replayPause && !plan.isPaused() {
@@ -258,6 +282,7 @@ func (plan *planner) planReplays() {
 			}
 			plan.admitAccesses(running)
 			plan.replayMissingNames(running)
+			running.sortWaitingPages()
 			running.waiting = slices.DeleteFunc(running.waiting, func(index int) bool { return plan.requestPages(running, index) })
 		}
 	}
@@ -266,13 +291,7 @@ func (plan *planner) planReplays() {
 // admitAccesses advances the cursor as far as the lead allows. The members do not wait for the window, because
 // the requests for their pages depend on them.
 func (plan *planner) admitAccesses(running *replay) {
-	step := int64(minLeadStep)
-	for _, budget := range plan.accounts {
-		if budget != nil {
-			step = max(step, budget.stallBytes)
-		}
-	}
-	maxUnusedBytes := step * int64(min(initialLeadStalls+running.useCount, maxLeadStalls))
+	maxUnusedBytes, isRamping := plan.getLead(running)
 	for ; running.cursor < len(running.isUsed) && running.unusedBytes < maxUnusedBytes && plan.inFlightCount < maxRequestCount; running.cursor++ {
 		access := running.set.Accesses[running.cursor]
 		if !running.isUsed[running.cursor] {
@@ -284,6 +303,23 @@ func (plan *planner) admitAccesses(running *replay) {
 			running.waiting = append(running.waiting, running.cursor)
 		}
 	}
+	plan.isRamping = plan.isRamping || isRamping && running.cursor < len(running.isUsed)
+}
+
+// getLead returns the bytes by which running may be ahead of the applications, and whether time alone will raise that.
+func (plan *planner) getLead(running *replay) (byteCount int64, isRamping bool) {
+	step, maxRate := int64(minLeadStep), 0.0
+	for _, budget := range plan.accounts {
+		if budget != nil && budget.isWAN {
+			step, maxRate = max(step, budget.stallBytes), max(maxRate, float64(budget.stallBytes)/budget.roundTrip.Seconds())
+		}
+	}
+	byteCount = step * int64(min(initialLeadStalls+running.useCount, maxLeadStalls))
+	rampBytes := initialRampBytes + int64(rampFactor*maxRate*plan.now.Sub(running.startedAt).Seconds())
+	if running.follower == nil && maxRate > 0 && rampBytes < byteCount {
+		return rampBytes, true
+	}
+	return byteCount, false
 }
 
 // loadMember requests the member of the access at index unless the mount has it.
@@ -315,7 +351,7 @@ func (plan *planner) loadMember(running *replay, index int) {
 		options.maxContent = fragment.MaxInlineLength
 	}
 	if running.follower != nil && fragment.IsDirectory(member.ID) {
-		options.listedFileBytes = referencedFileBytes
+		options.listedFileBytes, options.pushedBytes = referencedFileBytes, referencedTreeBytes
 	}
 	running.loadCount++
 	plan.loadFragment(member.ID, options, fileCost+int64(member.InlineLength), func(float64) {
@@ -357,7 +393,7 @@ func (plan *planner) requestAccess(running *replay, index int, inode *pb.Inode, 
 		return false
 	}
 	access := running.set.Accesses[index]
-	added := &request{file: inode, budget: budget, class: pb.Class_CLASS_PREFETCH, isExact: running.isExact() && running.follower == nil && index >= minExactIndex}
+	added := &request{file: inode, budget: budget, class: pb.Class_CLASS_PREFETCH, isExact: running.isExact() && running.follower == nil && index >= running.firstExactIndex}
 	var byteCount int64
 	for start, end := range access.IterateRanges() {
 		if end = min(end, inode.Size); start < end {

@@ -137,3 +137,77 @@ func TestListingRecordsItsFiles(t *testing.T) {
 		}
 	}
 }
+
+// startWholeFileReplay starts the replay of a set that has all pages of fileCount files of 1 MiB, and returns their inodes.
+func (sim *model) startWholeFileReplay(fileCount int) (files []*pb.Inode) {
+	set := new(workingset.Set)
+	for index := range fileCount {
+		file := sim.inodes[sim.addFile(fmt.Sprint("shot/", index), 1<<20)]
+		member := set.AddMember(workingset.Member{ID: file.Id, Parent: sim.ids["shot"], Name: fmt.Sprint(index), Slices: file.Slices})
+		for unitIndex, pages := range workingset.IterateUnits(0, int(file.Size)) {
+			set.AddPages(member, unitIndex, pages)
+		}
+		files = append(files, file)
+	}
+	sim.plan.now, sim.isChanged = sim.now, true
+	sim.plan.getAccount(ownerSite)
+	sim.plan.startReplay(setKey{sim.ids["shot"], "0"}, set)
+	return files
+}
+
+func TestReplayRequestsItsFirstFilesBeforeTheOthers(t *testing.T) {
+	t.Parallel()
+	sim := newModel(newFileSystem())
+	sim.startWholeFileReplay(100)
+	sim.runFor(5 * tick)
+	requireAtMost(t, "the bytes of the first round", sim.wanBytes, 6<<20)
+	if sim.runFor(roundTrip / 2); sim.wanBytes < int(linkRate*roundTrip.Seconds())*9/10 {
+		t.Errorf("only %d bytes were requested in half a round trip without any event", sim.wanBytes)
+	}
+}
+
+func TestMissDuringThePlannersRoundRewindsNothing(t *testing.T) {
+	t.Parallel()
+	for delay, expectedCount := range map[time.Duration]int{tick: 0, roundTrip: 1} {
+		sim := newModel(newFileSystem())
+		file := sim.startWholeFileReplay(1)[0]
+		sim.hasData[file.Id] = true
+		sim.plan.planRequests(sim.now)
+		sim.plan.observeAccess(&Access{Kind: KindLookup, Inode: file, Site: ownerSite, MissedSite: ownerSite, MissedAt: sim.now.Add(delay), time: sim.now.Add(delay + tick)})
+		if count := sim.plan.replays[0].rewindCount; count != expectedCount {
+			t.Errorf("a miss %v after the round that found the file caused %d rewinds, expected %d", delay, count, expectedCount)
+		}
+	}
+}
+
+func TestWholeBlocksOfScatteredPagesAreBounded(t *testing.T) {
+	t.Parallel()
+	set := new(workingset.Set)
+	member := set.AddMember(workingset.Member{ID: 1})
+	for offset := uint64(0); offset < 200<<20; offset += 64 << 10 {
+		for unitIndex, pages := range workingset.IterateUnits(offset, 1) {
+			set.AddPages(member, unitIndex, pages)
+		}
+	}
+	if index := getFirstExactIndex(set); index < 16 || index > 20 {
+		t.Errorf("%d accesses with 960 KiB of unread pages each get whole blocks, expected 16 to 20", index)
+	}
+}
+
+func TestWindowOfASequentialReaderIsRequestedInOrder(t *testing.T) {
+	t.Parallel()
+	sim := newModel(newFileSystem())
+	file := sim.inodes[sim.addFile("movie", 1<<30)]
+	for offset := uint64(0); offset < 2*maxSegmentCount<<20; offset += 1 << 20 {
+		sim.plan.observeAccess(&Access{Kind: KindRead, Inode: file, Site: ownerSite, MissedSite: ownerSite, ReadAhead: Range{offset, offset + 1<<20}, time: sim.now})
+	}
+	var end uint64
+	for _, next := range sim.plan.planRequests(sim.now) {
+		if next.file != nil && next.ranges[0].Start == end {
+			end = next.ranges[0].End
+		}
+	}
+	if end < uint64(linkRate*roundTrip.Seconds()) {
+		t.Errorf("the requests cover only the first %d bytes of the window without a gap", end)
+	}
+}

@@ -48,10 +48,10 @@ type request struct {
 
 // loadOptions are the fields of a Load besides its fragments, and where it is charged.
 type loadOptions struct {
-	budget                                  *account
-	class                                   pb.Class
-	maxContent, maxEntries, listedFileBytes uint32
-	avoidsWAN                               bool
+	budget                                               *account
+	class                                                pb.Class
+	maxContent, maxEntries, listedFileBytes, pushedBytes uint32
+	avoidsWAN                                            bool
 }
 
 type batchKey struct {
@@ -88,7 +88,8 @@ func (current *round) loadFragment(id uint64, options loadOptions, byteCount int
 	batch := current.batches[key]
 	if batch == nil || batch.isFull() {
 		batch = &request{budget: options.budget, class: options.class, load: &pb.Load{
-			MaxContent: options.maxContent, MaxEntries: options.maxEntries, ListedFileBytes: options.listedFileBytes, AvoidsWan: options.avoidsWAN,
+			MaxContent: options.maxContent, MaxEntries: options.maxEntries, ListedFileBytes: options.listedFileBytes,
+			PushedBytes: options.pushedBytes, AvoidsWan: options.avoidsWAN,
 		}}
 		if current.batches == nil {
 			current.batches = map[batchKey]*request{}

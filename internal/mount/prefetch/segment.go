@@ -58,7 +58,15 @@ func (plan *planner) growWindow(target *file, offset uint64, budget *account) {
 	}
 }
 
+// addSegment extends the queued part of a sequential reader's window. As separate segments, the latest would be requested first, and
+// those that the reader needs next would expire.
 func (plan *planner) addSegment(target *file, part Range, budget *account, probability float64) {
+	for index := range plan.segments {
+		if queued := &plan.segments[index]; probability == 1 && queued.probability == 1 && queued.file == target && queued.End == part.Start {
+			queued.End, queued.queuedAt = part.End, plan.now
+			return
+		}
+	}
 	if part.Start < part.End {
 		plan.segments = append(plan.segments[max(len(plan.segments)+1-maxSegmentCount, 0):], segment{target, part, budget, probability, plan.now})
 	}
@@ -69,8 +77,8 @@ func (plan *planner) mayRequestSegment(next *segment) bool {
 	if class == pb.Class_CLASS_SPECULATIVE {
 		return plan.hasRoom(next.budget, class) && next.budget.credit.byteCount > 0 && plan.awaitedAsk == nil
 	}
-	// A sequential reader's window is certain enough to need no credit.
-	return plan.hasRoom(next.budget, class) && (next.budget.hasCredit() || next.probability == 1)
+	// A sequential reader's window is certain enough to need no credit. Stalls earn none while references are followed.
+	return plan.hasRoom(next.budget, class) && (next.budget.hasCredit() || next.probability == 1 || plan.findReplay(setKey{}) != nil)
 }
 
 // planSegments requests the queued segments, the latest first.

@@ -19,7 +19,7 @@ func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name st
 		found, err := volume.findEntry(ctx, directory, session.Query{Name: name, Uncached: goneChild != 0, IsWalk: maySpeculate})
 		child := found.Entry.GetChild()
 		if err == nil && child == 0 {
-			volume.observeLookup(ctx, directory, found, session.View{})
+			volume.observeLookup(ctx, directory, name, found, session.View{})
 			volume.observeMissingName(Name{directory, name}, found)
 		}
 		if err != nil || child == 0 {
@@ -40,7 +40,7 @@ func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name st
 			continue
 		}
 		if err == nil {
-			volume.observeLookup(ctx, directory, found, view)
+			volume.observeLookup(ctx, directory, name, found, view)
 			volume.refreshListedFiles(view)
 		}
 		return Entry{Attributes: attributes, Expiry: found.Expiry, IsSealed: fragment.IsSealed(directory)}, err

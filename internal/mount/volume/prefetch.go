@@ -27,13 +27,16 @@ func (volume *Volume) observeAccess(ctx context.Context, kind prefetch.Kind, dir
 	})
 }
 
-// observeLookup takes the views of the name and of its child. The second is zero if there is none.
-func (volume *Volume) observeLookup(ctx context.Context, directory uint64, found, child session.View) {
+// observeLookup takes the views of name and of its child. The second is zero if there is none.
+func (volume *Volume) observeLookup(ctx context.Context, directory uint64, name string, found, child session.View) {
 	if found.MissedAt != 0 {
 		_, found.OwnerSite = volume.session.GetRetained(directory)
 	}
-	if found.Inode = nil; found.MissedAt != 0 || child.Inode == nil {
-		volume.observeAccess(ctx, prefetch.KindLookup, directory, found)
+	if found.MissedAt != 0 || child.Inode == nil {
+		volume.prefetcher.Observe(prefetch.Access{
+			Kind: prefetch.KindLookup, Thread: prefetch.GetThread(ctx), Directory: directory, Length: len(name),
+			Site: found.OwnerSite, MissedAt: found.MissedAt, MissedSite: found.OwnerSite,
+		})
 	}
 	if child.Inode != nil {
 		volume.observeAccess(ctx, prefetch.KindLookup, directory, child)

@@ -65,6 +65,26 @@ func AddName(blocks []NameBlock, series Series, number int) []NameBlock {
 	return append(blocks, NameBlock{series, blockIndex, bit})
 }
 
+// RemoveName clears name in the elements of blocks.
+func RemoveName(blocks []NameBlock, name string) {
+	series, number := ParseName(name)
+	for index := range blocks {
+		if block := &blocks[index]; block.Index == uint32(number/namesPerBlock) && block.Series == series {
+			block.Numbers &^= 1 << (number % namesPerBlock)
+		}
+	}
+}
+
+// GetNumbers returns the union of the Numbers of those blocks that have the Series and the Index of key.
+func GetNumbers(blocks []NameBlock, key NameBlock) (numbers uint64) {
+	for _, block := range blocks {
+		if block.Index == key.Index && block.Series == key.Series {
+			numbers |= block.Numbers
+		}
+	}
+	return numbers
+}
+
 // ListNames returns the names of blocks.
 func ListNames(blocks []NameBlock) (names []string) {
 	for _, block := range blocks {

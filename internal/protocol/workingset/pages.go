@@ -42,6 +42,16 @@ func (pages Pages) GetByteCount() (byteCount int64) {
 	return byteCount
 }
 
+// GetBlockByteCount returns the total length of the blocks that have a page.
+func (pages Pages) GetBlockByteCount() (byteCount int64) {
+	for _, mask := range pages {
+		if mask != 0 {
+			byteCount += pagesPerBlock * PageLength
+		}
+	}
+	return byteCount
+}
+
 func (pages Pages) hasPage(index uint64) bool {
 	return index < pagesPerUnit && pages[index/pagesPerBlock]&(1<<(index%pagesPerBlock)) != 0
 }
