@@ -22,6 +22,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Reclaiming overwritten bytes](compaction.md)
 - [Many writers of one file](contended-writes.md)
 - [Finding a mount's process from a path](control-socket.md)
+- [The bulk path at 10 Gbit/s](bulk-path.md)
 - [Background copies leave space for saves](copy-headroom.md)
 - [Direct reads](direct-reads.md)
 - [Calls that hold the lock which an expiration needs](directory-lock-deadlock.md)

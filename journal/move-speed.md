@@ -48,4 +48,4 @@ the one from its `open`. With a refresh during long reads, those 512 MiB took 8.
 The ramps of the pacer and of the read-ahead are part of its 4.4 s.
 
 The cause for moves is not established. A moved byte costs about 20 CPU-s per GB over all six nodes, in five TLS hops, checksums and four writes, of which that to the site cache is
-discarded at once. All its replicas share one disk in a simulation, and each node writes moved extents through one lane, to protect saves. Those two are the next to test.
+discarded at once. All its replicas share one disk in a simulation, and each node writes moved extents through one lane, to protect saves. [bulk-path.md](bulk-path.md) has the causes.

@@ -117,8 +117,11 @@ func (fetcher *fetcher) waitForSpace(ctx context.Context, length int64, purpose 
 func (fetcher *fetcher) cacheBlocks(finished *fetch, isReserved bool) {
 	space := fetcher.service.space
 	fetcher.mutex.Lock()
-	purpose := finished.purpose
+	purpose, isStored := finished.purpose, finished.isStored
 	fetcher.mutex.Unlock()
+	if isStored {
+		return
+	}
 	if !isReserved {
 		release, err := space.reserveCache(int64(len(finished.run.Data)), purpose)
 		if err != nil {

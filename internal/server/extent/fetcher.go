@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -12,6 +13,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/cache"
 	"github.com/guhl-pictures/roamfs/internal/server/gateway"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
@@ -22,6 +24,10 @@ const (
 	maxFetchBlockCount = 4
 	// maxFetchBytes limits the bytes that have been received and wait for the cache's disk.
 	maxFetchBytes = 64 << 20
+	// The blocks of a move soon become a replica, which replaces them in the cache. Up to maxStagedBytes therefore wait
+	// in memory, where readers find them too, and are written to the cache only if stagedTimeout passes first.
+	maxStagedBytes = 256 << 20
+	stagedTimeout  = 2 * time.Second
 	// minBudgetWeight makes a budget of bytes also bound the number of small operations.
 	minBudgetWeight = 16 << 10
 )
@@ -37,6 +43,8 @@ type fetcher struct {
 	budgets [pb.Class_CLASS_SPECULATIVE + 1]*linkWindow
 	// uncachedBytes bounds the blocks that have been served but not yet written to the cache.
 	uncachedBytes *semaphore.Weighted
+	// stagedBytes bounds those that wait for their replica.
+	stagedBytes *semaphore.Weighted
 	// admissions has, by purpose, the queue of the fetches that need space in the cache.
 	admissions [cache.Explicit + 1]*semaphore.Weighted
 	// lastRead is the clock.Instant of the latest readBlocks.
@@ -62,8 +70,13 @@ type fetch struct {
 	purpose          cache.Purpose
 	readBlocks       block.Range
 
-	// run, isFromWAN and err are set before isReceived is closed.
+	// isStored and hasEnded are guarded by fetcher.mutex. They state that the node has a replica of the extent, and that the
+	// fetch's goroutine no longer uses run.
+	isStored, hasEnded bool
+
+	// run, buffer, isFromWAN and err are set before isReceived is closed. run may lie in buffer, which is recycled after its last use.
 	run        block.Run
+	buffer     []byte
 	isFromWAN  bool
 	err        error
 	isReceived chan struct{}
@@ -80,7 +93,9 @@ type piece struct {
 }
 
 func newFetcher(service *Service) *fetcher {
-	created := &fetcher{service: service, uncachedBytes: semaphore.NewWeighted(maxFetchBytes), fetches: map[block.ID][]*fetch{}}
+	created := &fetcher{
+		service: service, uncachedBytes: semaphore.NewWeighted(maxFetchBytes), stagedBytes: semaphore.NewWeighted(maxStagedBytes), fetches: map[block.ID][]*fetch{},
+	}
 	for class := range created.budgets {
 		created.budgets[class] = newLinkWindow()
 	}
@@ -237,7 +252,7 @@ func (fetcher *fetcher) startFetchLocked(read *pb.ExtentRead, blocks block.Range
 			service.counters.wanFetchedBytes.Add(int64(len(started.run.Data)))
 			service.recordArrival(budget, started.extent.Site, len(started.run.Data))
 		}
-		fetcher.finishFetch(started, release)
+		fetcher.finishFetch(ctx, started, release)
 	})
 	return started
 }
@@ -245,12 +260,18 @@ func (fetcher *fetcher) startFetchLocked(read *pb.ExtentRead, blocks block.Range
 // finishFetch serves the waiters and caches the blocks. When the cache's disk is slower than the
 // WAN, waiters are served after the write, so that their budgets bound the blocks in memory.
 // release ends the reservation of admitFetch, and is nil without one.
-func (fetcher *fetcher) finishFetch(finished *fetch, release func()) {
+func (fetcher *fetcher) finishFetch(ctx context.Context, finished *fetch, release func()) {
 	weight := int64(len(finished.run.Data))
-	if finished.isFromWAN && fetcher.uncachedBytes.TryAcquire(weight) {
+	isStaged := finished.isFromWAN && release == nil && finished.priority.GetClass() == pb.Class_CLASS_MIGRATION
+	switch {
+	case isStaged && fetcher.stagedBytes.TryAcquire(weight):
+		defer fetcher.stagedBytes.Release(weight)
+		close(finished.isReceived)
+		_ = clock.SleepFor(ctx, stagedTimeout) // noteReplica ends it.
+	case finished.isFromWAN && fetcher.uncachedBytes.TryAcquire(weight):
 		defer fetcher.uncachedBytes.Release(weight)
 		close(finished.isReceived)
-	} else {
+	default:
 		defer close(finished.isReceived)
 	}
 	if finished.isFromWAN {
@@ -261,21 +282,48 @@ func (fetcher *fetcher) finishFetch(finished *fetch, release func()) {
 	}
 	fetcher.mutex.Lock()
 	fetcher.removeFetchLocked(finished)
+	finished.hasEnded = true
+	finished.recycleBufferLocked()
 	fetcher.mutex.Unlock()
 	fetcher.service.cache.RecordUse(finished.extent, finished.readBlocks, cache.Read)
+}
+
+// noteReplica keeps the received blocks of extent out of the cache, since the node has stored all of them.
+func (fetcher *fetcher) noteReplica(extent *pb.Extent) {
+	fetcher.mutex.Lock()
+	defer fetcher.mutex.Unlock()
+	for _, running := range fetcher.fetches[block.GetID(extent)] {
+		if running.hasReceived() {
+			running.isStored = true
+			running.cancel()
+		}
+	}
+}
+
+func (awaited *fetch) hasReceived() bool {
+	select {
+	case <-awaited.isReceived:
+		return true
+	default:
+		return false
+	}
+}
+
+// recycleBufferLocked does nothing before the last use of run. A fetch that has ended gets no further waiter.
+func (awaited *fetch) recycleBufferLocked() {
+	if awaited.hasEnded && awaited.waiterCount == 0 {
+		transport.PutBuffer(awaited.buffer)
+	}
 }
 
 func (fetcher *fetcher) leaveFetch(left *fetch) {
 	fetcher.mutex.Lock()
 	defer fetcher.mutex.Unlock()
 	left.waiterCount--
-	select {
-	case <-left.isReceived:
-	default:
-		if left.waiterCount == 0 {
-			fetcher.removeFetchLocked(left)
-			left.cancel()
-		}
+	left.recycleBufferLocked()
+	if left.waiterCount == 0 && !left.hasReceived() {
+		fetcher.removeFetchLocked(left)
+		left.cancel()
 	}
 }
 

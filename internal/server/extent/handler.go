@@ -175,6 +175,7 @@ func (service *Service) storeReplica(put *pb.ExtentPut, run block.Run) error {
 		return err
 	}
 	service.drops.writtenGroups.Store(service.getGroup(extent), true)
+	service.fetcher.noteReplica(extent)
 	service.cache.Remove(extent)
 	service.counters.writtenBytes.Add(int64(len(run.Data)))
 	return nil

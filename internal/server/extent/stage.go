@@ -3,15 +3,22 @@ package extent
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
+
+// stagedPutDuration is about how long the largest extent takes to cross an idle LAN and become durable. Its bytes occupy
+// their window for that and a round trip, so a window that followed the round trip alone would not grow.
+const stagedPutDuration = 100 * time.Millisecond
 
 // Stage makes extents durable on a majority of their replicas at this site, and exempts those
 // replicas from earlier audits. It transfers only the bytes that the site has neither as replicas
@@ -31,22 +38,35 @@ func (service *Service) Stage(ctx context.Context, claims []*pb.ExtentClaim, cla
 			budget = service.moveBytes
 		}
 		return visitClaimsWithBudget(ctx, budget.Weighted, missing, func(ctx context.Context, claim *pb.ExtentClaim) error {
-			run := newWholeRun(claim.Extent)
-			if err := service.client.ReadBlocks(ctx, claim.Extent, run.GetRange(), class, run.CopyFrom); err != nil {
-				return err
-			}
-			put := &pb.ExtentPut{Claim: claim, Class: class}
-			if extentrpc.IsBackground(class) {
-				put.HeadroomPercent = fragment.MoveHeadroomPercent
-			}
-			if _, err := service.client.PutRun(ctx, put, run); err != nil {
-				return err
-			}
-			service.recordArrival(budget, claim.Extent.Site, len(run.Data))
-			service.counters.stagedBytes.Add(int64(len(run.Data)))
-			return nil
+			return service.stageExtent(ctx, claim, class, budget)
 		})
 	})
+}
+
+// stageExtent copies the extent of claim, and counts it in budget.
+func (service *Service) stageExtent(ctx context.Context, claim *pb.ExtentClaim, class pb.Class, budget *linkWindow) error {
+	extent := claim.Extent
+	run := block.NewEmptyRun(block.GetCoveringRange(0, extent.Length), transport.GetBuffer(int(extent.Length)))
+	if err := service.client.ReadBlocks(ctx, extent, run.GetRange(), class, run.CopyFrom); err != nil {
+		return err
+	}
+	put := &pb.ExtentPut{Claim: claim, Class: class}
+	if extentrpc.IsBackground(class) {
+		put.HeadroomPercent = fragment.MoveHeadroomPercent
+	}
+	waitForTransfers, err := service.client.PutRun(ctx, put, run)
+	if err != nil {
+		return err
+	}
+	go func() {
+		waitForTransfers()
+		transport.PutBuffer(run.Data)
+	}()
+	if roundTripTime := service.config.Gateway.GetRoundTripTime(extent.Site); roundTripTime > 0 {
+		budget.recordArrival(int64(extent.Length), roundTripTime+stagedPutDuration, clock.Now())
+	}
+	service.counters.stagedBytes.Add(int64(extent.Length))
+	return nil
 }
 
 func newWholeRun(extent *pb.Extent) block.Run {

@@ -3,9 +3,11 @@ package extent
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
@@ -87,4 +89,36 @@ func TestStageForSaveDoesNotWaitForMoves(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	requireError(t, service.Stage(ctx, getClaims([]testExtent{extent}), pb.Class_CLASS_DEMAND), nil)
+}
+
+func TestBlocksOfAMoveCrossTheWANOnceWithOrWithoutTheirReplica(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, nil)
+	extent, service := cluster.sites[1].putExtent(1<<20), cluster.sites[2].getService(1)
+	blocks := block.GetCoveringRange(0, extent.claim.Extent.Length)
+	readExtent := func(class pb.Class) {
+		run := newWholeRun(extent.claim.Extent)
+		requireError(t, service.readAnyCopy(t.Context(), extentrpc.NewRead(extent.claim.Extent, blocks, class), run, new(atomic.Int64)), nil)
+		requireError(t, run.Verify(extent.claim.Extent, blocks), nil)
+		requireEqual(t, "WAN bytes", cluster.wanBytes.Load(), 1<<20)
+	}
+	readExtent(migration)
+	readExtent(demand)
+	waitUntil(t, "the blocks of the abandoned move are cached", func() bool { return !slices.Contains(service.cache.GetPresence(extent.claim.Extent, blocks), false) })
+	readExtent(migration)
+}
+
+func TestBlocksOfAStoredExtentAreNotCached(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, nil)
+	extent, service := cluster.sites[1].putExtent(block.Size), cluster.sites[2].getService(1)
+	run := block.NewRun(block.GetID(extent.claim.Extent), extent.data)
+	received := &fetch{extent: extent.claim.Extent, run: run, cancel: func() {}, isReceived: make(chan struct{})}
+	close(received.isReceived)
+	service.fetcher.mutex.Lock()
+	service.fetcher.fetches[block.GetID(received.extent)] = []*fetch{received}
+	service.fetcher.mutex.Unlock()
+	requireError(t, service.storeReplica(&pb.ExtentPut{Claim: extent.claim, Class: migration}, run), nil)
+	service.fetcher.cacheBlocks(received, false)
+	requireEqual(t, "is cached", service.cache.GetPresence(received.extent, run.GetRange())[0], false)
 }

@@ -142,7 +142,7 @@ func (service *Service) receiveFromSite(ctx context.Context, site uint32, active
 	request := extentrpc.NewReadStoredRequest(active.buildRead())
 	received, err := service.callSite(ctx, site, active.priority, request)
 	if err == nil {
-		active.run, active.isFromWAN = received.GetRun(active.blocks.First), site != service.config.Site
+		active.run, active.buffer, active.isFromWAN = received.GetRun(active.blocks.First), received.Buffer, site != service.config.Site
 	}
 	return err
 }

@@ -87,6 +87,9 @@ type Cache struct {
 	garbage      []segmentRange
 	garbageBytes int64
 
+	// writeMutex serialises the writes to segments. Nearly all go to the last one, whose inode the kernel locks, and threads spin while they wait for that.
+	writeMutex sync.Mutex
+
 	// reclaimMutex serialises Reclaim. It is locked before mutex.
 	reclaimMutex       sync.Mutex
 	hasUnsyncedUpdates atomic.Bool

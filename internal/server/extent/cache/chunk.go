@@ -137,6 +137,8 @@ func (cache *Cache) writeChunk(key chunkKey, allocate func(*indexUpdate) *pb.Cac
 	}
 	defer cache.requestCheckpoint()
 	writeErr := cache.accessSegment(allocated.Position+uint64(first)*block.Size, os.O_WRONLY|os.O_CREATE, func(file *os.File, offset int64) error {
+		cache.writeMutex.Lock()
+		defer cache.writeMutex.Unlock()
 		_, err := file.WriteAt(run.Data, offset)
 		return err
 	})

@@ -14,12 +14,12 @@ import (
 )
 
 // An fsync waits for all bytes of its file, so small, large and background puts use separate lanes.
-// The kernel serialises buffered writes to one file, so large puts use several.
+// The kernel serialises buffered writes to one file, so large and background puts use several.
 const (
 	maxSmallLength      = 512 << 10
 	smallLaneCount      = 1
 	largeLaneCount      = 8
-	backgroundLaneCount = 1
+	backgroundLaneCount = 3
 )
 
 // writebackChunkLength is the unit in which the disk starts on a record while the rest is being copied.

@@ -1,0 +1,21 @@
+# The bulk path at 10 Gbit/s
+
+## Problem
+On a link of 10 Gbit/s and 150 ms, one cold reader reached 3.9 Gbit/s and a move 1.4. The link emulator was suspected. It is not the cause: it takes 2.4 CPU seconds per GB, on many threads.
+
+A timeline of the link on 32 idle cores showed two shapes. The reader alternated between 7.9 and 1.0 Gbit/s. The move began at 4, and then stayed at 1.0.
+
+## Causes
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The reader's window beyond the requests in flight was queued as segments of a MiB. The latest went first, and the oldest expired. The reader then filled each gap with 8 MiB per round trip. | The dips are at that rate. | The queued window is one segment, which is requested in order. |
+| Hundreds of threads wrote to the site cache's last segment file, and spun on its inode lock. | 26.7 of 35 CPU seconds of the destination's profile were system calls. | A mutex. |
+| A move wrote each byte to the site cache, and deleted it there when its replica arrived. | 11.8 s of the profile, against 8.1 s for the three replicas. | The blocks wait in memory for their replica, for up to 2 s. |
+| The window was four times what arrives in a round trip, but an extent stays in it until it is durable. Above 0.6 s for both, the window could not grow. | 64 MiB in 0.5 s are 1.0 Gbit/s. | It counts 100 ms for the put. |
+| One lane copied all moved bytes of a disk into the page cache. | It was busy half the time at 3 Gbit/s. | Three lanes. |
+| Each extent and each fetch had a new buffer. The first touch of a page costs over a second per GB in a VM that returns free memory to its host. | A third of the profile was `memmove`. | Both are pooled. |
+
+Not caching a move's blocks at all would be simpler. But a reader that trails the move would fetch everything again, and a cut would lose the whole window.
+
+On five cores of a shared machine, the changes to moves together took the destination from 50 to 28 CPU seconds for 2 GiB. They were not measured apart.
