@@ -5,15 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"text/tabwriter"
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sync/errgroup"
-
-	"github.com/guhl-pictures/roamfs/client"
 )
 
 // A launch reads launchLayouts, which have 175 MiB, with launchThreadCount threads per client.
@@ -61,18 +57,13 @@ func (l Launcher) RunLaunch(ctx context.Context, options LaunchOptions) (*Launch
 	report, topology := &LaunchReport{Scenario: "launch", ClientCount: options.ClientCount}, options.buildTopology()
 	topology.Sites[1].NodeCount, topology.HasMetrics = &options.NodeCount, true
 	return report, l.runWithClients(ctx, "", topology, func(c *clientCluster) error {
-		var reads []fileRead
-		for _, layout := range launchLayouts {
-			built := options.scaleLayout(layout).buildTree(options.Seed, rand.New(rand.NewPCG(options.Seed, 0)))
-			if err := built.writeFiles(ctx, c.getPath(sourceSite, 1, "scene")); err != nil {
-				return err
-			}
-			for _, file := range built.listFiles() {
-				reads = append(reads, fileRead{file, [][2]int64{{0, file.GetSize()}}})
-			}
+		scene := LaunchScene{Directory: "scene", Seed: options.Seed, Scale: options.Scale}
+		if err := scene.WriteFiles(ctx, c.getPath(sourceSite, 1, "")); err != nil {
+			return err
 		}
+		loader := scene.newLoader()
 		for _, name := range []string{"cold", "site-cached"} {
-			result, err := c.measureLaunch(ctx, name, options.ClientCount, reads)
+			result, err := c.measureLaunch(ctx, name, options.ClientCount, loader)
 			if report.Results = append(report.Results, result); err != nil {
 				return err
 			}
@@ -116,17 +107,10 @@ func compareIncreases(before, after []float64) (sum, maxToMean float64) {
 	return sum, roundValue(slices.Max(increases) * float64(len(increases)) / sum)
 }
 
-func (c *clientCluster) measureLaunch(ctx context.Context, name string, clientCount int, reads []fileRead) (LaunchResult, error) {
-	expected, indices := listExpectedBytes(reads), make([]int, len(reads))
-	for index := range indices {
-		indices[index] = index
-	}
-	for range clientCount {
-		dialed, err := client.Dial(c.configs[destinationSite], client.Options{MetadataCacheBytes: launchCacheBytes, BlockCacheBytes: launchCacheBytes})
-		if err != nil {
-			return LaunchResult{}, err
-		}
-		c.clients = append(c.clients, dialed)
+func (c *clientCluster) measureLaunch(ctx context.Context, name string, clientCount int, loader *sceneLoader) (LaunchResult, error) {
+	clients, err := dialLaunchClients(c.configs[destinationSite], clientCount)
+	if c.clients = append(c.clients, clients...); err != nil {
+		return LaunchResult{}, err
 	}
 	time.Sleep(settleDelay)
 	startBytes, linkErr := c.getLinkBytes()
@@ -135,16 +119,7 @@ func (c *clientCluster) measureLaunch(ctx context.Context, name string, clientCo
 		return LaunchResult{}, err
 	}
 	startTime := time.Now()
-	var group errgroup.Group
-	for _, dialed := range c.clients {
-		group.Go(func() error {
-			_, err := runThreads(ctx, launchThreadCount, indices, func(index int, buffer []byte) (int64, error) {
-				return 0, verifyRead(newClientOpener(ctx, dialed), "scene", reads[index], expected[index], slices.Grow(buffer[:0], len(expected[index])))
-			})
-			return err
-		})
-	}
-	readErr := group.Wait()
+	_, readErr := loader.loadScene(ctx, clients, startTime)
 	result := LaunchResult{Name: name, Seconds: roundValue(time.Since(startTime).Seconds())}
 	endBytes, linkErr := c.getLinkBytes()
 	endCPU, endServed, err := c.sampleNodes(ctx)
