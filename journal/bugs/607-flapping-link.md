@@ -69,6 +69,15 @@ With the leader killed in the third outage of 1.2 s, a rename is refused after 3
 
 **Tests.** `TestSuccessorContinuesTheSumOfOutages`, `known/late_refusal_after_failover`.
 
+## Fixed: the successor dropped what it had inherited
+
+`known/late_refusal_after_failover` failed in 7 of 14 runs on five busy cores, with refusals after 5.0 to 5.4 s. My guess was the starvation allowance, which discards the record. A trace showed an allowance of 0.
+
+**Cause.** A logged outage ends when its resumption is applied, a commit after the contact. The next outage is dated from the contact itself, so the two overlapped by about 50 ms.
+The record took any overlapping interval for an earlier sample of the current outage, and replaced it. The simulation's commits are too fast to show that.
+
+**Fix.** Only an interval that starts within 300 ms of the current outage is a sample of it. An earlier one is cut to end there. Eight runs under the same load were refused after 3.2 to 3.3 s (`TestOutageThatOverlapsTheNextIsKept`).
+
 ## Open: short outages on a loaded machine
 
 In one run of all scripts, at a load average of 130 on 32 cores (Linux 7.3), the rename of `known/late_refusal_after_short_outages` was refused after 5.41 s. The cause was not traced.

@@ -33,9 +33,15 @@ func (history *History) RecordSilence(now clock.Instant, silence time.Duration) 
 		return
 	}
 	latest := interval{now.Add(-silence), now}
-	*history = append(slices.DeleteFunc(*history, func(earlier interval) bool {
-		return earlier.end > latest.start || now.Sub(earlier.end) > Window
-	}), latest)
+	// An earlier sample of this outage starts at about the same time. An earlier outage can overlap too, if its
+	// times are those of log entries, which follow the contact that they report.
+	*history = slices.DeleteFunc(*history, func(earlier interval) bool {
+		return latest.start.Sub(earlier.start) < MinDelay || now.Sub(earlier.end) > Window
+	})
+	for index := range *history {
+		(*history)[index].end = min((*history)[index].end, latest.start)
+	}
+	*history = append(*history, latest)
 }
 
 // IsCut reports whether the current silence is a recorded outage, and those within Window add up to fragment.CutTimeout.
