@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/protector"
 	"github.com/guhl-pictures/roamfs/internal/server/node"
 )
 
@@ -65,6 +66,7 @@ func (o *nodeOptions) runNode(command *cobra.Command, _ []string) (err error) {
 	o.reloadOnSignal(command.Context(), o.config.Credentials, o.config.Logger)
 	clock.AlignTicks(o.config.Credentials.GetIdentity().Site)
 	o.config.ProgramVersion = getVersionInfo().Version
+	o.config.Protector = protector.New(o.config.Cluster, o.config.Credentials, o.config.Logger)
 	running, err := node.Start(o.config)
 	if err != nil {
 		return err

@@ -15,12 +15,10 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/control"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/sealedtree"
 )
 
-const (
-	stagingPrefix  = ".roamfs-restore-"
-	stagedTreeName = "tree"
-)
+const stagedTreeName = "tree"
 
 func newRestoreCommand() *cobra.Command {
 	var overwrites bool
@@ -36,7 +34,7 @@ hard links back. With it, each file that differs from the snapshot is replaced t
 removed, and keeps its attributes.
 
 Each name appears with its whole content, owner and permissions, so an interrupted command can be repeated. It
-works in a directory ` + stagingPrefix + `* in or beside PATH, which you must delete if the command was killed.`,
+works in a directory ` + sealedtree.StagingPrefix + `* in or beside PATH, which you must delete if the command was killed.`,
 		Example: `  roamfs restore /studio/backups/work-monday /studio/shows/alpha/work
   roamfs restore /studio/backups/work-monday/scene.usd /studio/shows/alpha/work/scene.usd --overwrite`,
 		Args: cobra.ExactArgs(2),
@@ -159,7 +157,7 @@ func (run *restoration) useStagedTree(sourcePath string, parent *os.File, isMerg
 	if err != nil {
 		return err
 	}
-	stagingPath, err := os.MkdirTemp(resolvedPath, stagingPrefix)
+	stagingPath, err := os.MkdirTemp(resolvedPath, sealedtree.StagingPrefix)
 	if err != nil {
 		return err
 	}

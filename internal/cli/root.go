@@ -64,6 +64,7 @@ func newRootCommand() *cobra.Command {
 		newChangeOwnerCommand(),
 		newPrefetchCommand(),
 		newSealCommand(),
+		newProtectCommand(),
 		newUnsealCommand(),
 		newRestoreCommand(),
 		newTrashCommand(),

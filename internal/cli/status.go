@@ -18,7 +18,7 @@ func newStatusCommand() *cobra.Command {
 	var showsTraffic bool
 	command := &cobra.Command{
 		Use:   "status PATH",
-		Short: "Show sites, nodes, links, capacity, moves in flight and under-replicated shards",
+		Short: "Show sites, nodes, links, capacity, moves in flight, under-replicated shards and protected directories",
 		Long: `Show the cluster as the mount that contains PATH sees it. With --cert instead of PATH, ask each
 site directly. The command fails only if no site answers.`,
 		Example: `  roamfs status /mnt/show
@@ -69,6 +69,7 @@ func writeStatus(table io.Writer, status *admin.Status) {
 	}
 	writeDisks(table, status)
 	writePlacement(table, status)
+	writeProtections(table, status.Protections)
 	if len(status.Links) > 0 {
 		fmt.Fprintln(table, "\nFROM\tTO\tGATEWAY\tSENT\tFOR MOVES\tSTATE")
 	}

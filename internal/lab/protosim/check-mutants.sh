@@ -15,6 +15,12 @@ check_mutant pointer-epoch-check RandomRuns 'stored pointer|is deleted|stuck tas
   protocol/state/movelog.go 'stored == nil || stored.Epoch >= move.Epoch' 'stored == nil' \
   protocol/shard/repair.go 'stored != nil && stored.Epoch < move.Epoch' 'stored != nil'
 
+check_mutant expiry-of-newest-complete ProtectedTreeSurvives 'expiry has removed' \
+  protocol/sealedtree/retention.go 'index < completeIndex ||' 'index <= completeIndex ||'
+
+check_mutant completeness-of-copy ProtectedTreeSurvives 'is reported as complete|has the tree|no site has' \
+  protocol/state/protection.go 'seal.GetCompleteSites() & remainingSites' 'seal.GetCopySites() & remainingSites'
+
 check_mutant receive-cursor RandomRuns 'two owners|has no owner|stale or wrong read' \
   protocol/state/handoff.go 'command.Deliver.FirstSequence+uint64(index) != received+1' 'index < 0' \
   protocol/shard/channel.go 'deliver.FirstSequence+uint64(len(deliver.Transfers)) > handoffs.view.GetReceived(source)+1' 'true'

@@ -41,6 +41,9 @@ func RegisterAdmin(server *Server, client *admin.Client) {
 		if err != nil {
 			return nil, err
 		}
+		if !call.IsPrivileged() {
+			admin.HideProtectedNames(response)
+		}
 		return response.MarshalVT()
 	})
 }

@@ -83,7 +83,7 @@ type placement struct {
 	background errgroup.Group
 }
 
-// RegisterPlacement adds Locate, LocateTree, Survey, Count, Move, Hold, ChangeTree, Prefetch, Seal, Unseal and ListSources to server. The result
+// RegisterPlacement adds Locate, LocateTree, Survey, Count, Move, Hold, ChangeTree, Prefetch, Seal, Unseal, Protect and ListSources to server. The result
 // waits for the background work, which stops when ctx ends.
 func RegisterPlacement(ctx context.Context, server *Server, mounted *volume.Volume) (wait func()) {
 	methods := &placement{server: server, volume: mounted, names: mounted.GetConnection().GetAdminClient(), lifetime: ctx}
@@ -97,6 +97,7 @@ func RegisterPlacement(ctx context.Context, server *Server, mounted *volume.Volu
 	Register(server, changeTree, methods.changeTree)
 	Register(server, Prefetch, methods.prefetchTree)
 	Register(server, Seal, methods.sealTree)
+	Register(server, Protect, methods.protectTree)
 	Register(server, Unseal, methods.unsealTree)
 	Register(server, ListTrash, methods.listTrash)
 	Register(server, restoreTrash, methods.restoreTrash)

@@ -131,15 +131,22 @@ func (call *Call) getReplaceableName(steps []step) (volume.Name, error) {
 	return name, call.mount.checkNoMountPoint(formatSteps(steps))
 }
 
-func (call *Call) resolveSnapshotName(ctx context.Context, snapshot *CanonicalPath) (volume.Name, error) {
-	if snapshot.Mount != call.mount.id {
-		return volume.Name{}, fmt.Errorf("it is in another mount: %w", syscall.EXDEV)
+// resolveInSameMount resolves the second path of a command, which is from the mount point of mount.
+func (call *Call) resolveInSameMount(ctx context.Context, mount int, path string) ([]step, error) {
+	if mount != call.mount.id {
+		return nil, fmt.Errorf("it is in another mount: %w", syscall.EXDEV)
 	}
-	directory, name := path.Split(string(snapshot.Path))
-	steps, err := (&Call{Caller: call.Caller, namespace: call.namespace, mount: call.mount, path: directory}).resolveSteps(ctx)
+	steps, err := (&Call{Caller: call.Caller, namespace: call.namespace, mount: call.mount, path: path}).resolveSteps(ctx)
 	if _, isRedirect := errors.AsType[redirectError](err); isRedirect {
-		return volume.Name{}, fmt.Errorf("it leaves the mount: %w", syscall.EXDEV)
-	} else if err != nil {
+		return nil, fmt.Errorf("it leaves the mount: %w", syscall.EXDEV)
+	}
+	return steps, err
+}
+
+func (call *Call) resolveSnapshotName(ctx context.Context, snapshot *CanonicalPath) (volume.Name, error) {
+	directory, name := path.Split(string(snapshot.Path))
+	steps, err := call.resolveInSameMount(ctx, snapshot.Mount, directory)
+	if err != nil {
 		return volume.Name{}, err
 	}
 	return call.getChangeableName(append(steps, step{name: name}))

@@ -72,12 +72,20 @@ func Connect(config *cluster.Config, credentials *pki.Credentials, logger *slog.
 	if identity.Role != pki.RoleMount {
 		return nil, fmt.Errorf("certificate %q has role %v, expected %v", identity.Name, identity.Role, pki.RoleMount)
 	}
-	if config.GetSite(identity.Site) == nil {
+	return ConnectAsNode(config, credentials, logger)
+}
+
+// ConnectAsNode is Connect that also accepts a node's certificate, with the role of a mount.
+func ConnectAsNode(config *cluster.Config, credentials *pki.Credentials, logger *slog.Logger) (*Connection, error) {
+	if identity := credentials.GetIdentity(); config.GetSite(identity.Site) == nil {
 		return nil, fmt.Errorf("certificate %q is for site %d, which the cluster file lacks", identity.Name, identity.Site)
 	}
+	endpoint := transport.NewEndpoint(credentials, logger)
+	endpoint.UseMountRole()
+	identity := endpoint.GetIdentity()
 	connection := &Connection{
 		identity: identity, shardCount: config.ShardCount, logger: logger, refusalLogs: rate.NewLimiter(refusalLogsPerSecond, refusalLogsPerSecond),
-		endpoint: transport.NewEndpoint(credentials, logger), sessions: map[uint64]*Session{},
+		endpoint: endpoint, sessions: map[uint64]*Session{},
 	}
 	connection.endpoint.SetGeneration(config.Generation)
 	connection.config.Store(config)

@@ -215,6 +215,9 @@ func (build *builder) addSealedNodes(nodes []*builtNode) error {
 		if err == nil && permit != nil {
 			err = permit(permission.GetAttributes(stored.Inode))
 		}
+		if err == nil && build.options.isStaged() && build.options.Source == node.source { // A restore returns the tree as it was.
+			stored, err = tree.decodeUnguarded(node.source)
+		}
 		if err != nil {
 			return fmt.Errorf("%q: %w", build.formatPath(node), err)
 		}
@@ -249,6 +252,9 @@ func (build *builder) fillNode(node *builtNode, source *pb.SealedNode) error {
 	// A copy of another user's program would keep its privileges after the original has been replaced.
 	if uid := build.options.Caller.GetUid(); uid != 0 && uid != node.Inode.Uid {
 		removePrivileges(node.Inode, true, true)
+	}
+	if !build.options.IsInPlace && !build.options.isStaged() {
+		removeEntries(node.SealedNode, isStagingDirectory)
 	}
 	node.selected.filterEntries(node.SealedNode)
 	return build.addChildren(node)

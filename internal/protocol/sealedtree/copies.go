@@ -12,6 +12,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+// ErrSingleSite refuses a copy.
+var ErrSingleSite = fmt.Errorf("a copy needs a second site, and the cluster has only one: %w", syscall.EINVAL)
+
 // AddCopies starts copies of the sealed tree root at the sites in the bit set siteMask, and at another site if the
 // tree would not be at two otherwise.
 func AddCopies(cluster Cluster, caller *pb.Credentials, root uint64, siteMask uint32) error {
@@ -72,7 +75,7 @@ func chooseCopySites(cluster Cluster, requested, ownerSite uint32, extents []*pb
 		}
 		return requested, nil
 	case otherSites == 0:
-		return 0, fmt.Errorf("a copy needs a second site, and the cluster has only one: %w", syscall.EINVAL)
+		return 0, ErrSingleSite
 	}
 	// The site that has the most bytes needs the shortest transfer. Of equal ones, the first is chosen.
 	byteCounts := map[uint32]uint64{}

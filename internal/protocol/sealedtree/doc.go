@@ -11,7 +11,7 @@
 //   - A tree with copies has its root and each extent at two sites, and no other tree absorbs it.
 //   - Between a freeze and the decision, no step waits for a mutation of its own mount.
 //
-// journal/sealed-trees.md and live-snapshots.md explain the design.
+// journal/sealed-trees.md, live-snapshots.md and protection.md explain the design.
 package sealedtree
 
 import (

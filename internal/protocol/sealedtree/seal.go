@@ -36,6 +36,10 @@ type SealOptions struct {
 	// StagedPaths, unless it is empty, makes a snapshot that a restore will unseal. That has only these paths below Source, and
 	// belongs with all its extents to the mount's site. So it needs no other site if that has a copy of Source.
 	StagedPaths []string
+
+	// A Schedule sets these for the pb.Seal.
+	scheduled *pb.ScheduledSnapshot
+	guard     *pb.AccessGuard
 }
 
 func (options SealOptions) isStaged() bool { return len(options.StagedPaths) > 0 }
@@ -66,6 +70,7 @@ func attemptSeal(cluster Cluster, options SealOptions, mayUseBase bool) (root ui
 	if options.ACL != "" {
 		template.Xattrs = []*pb.Xattr{{Name: []byte(permission.AccessACLXattr), Value: []byte(options.ACL)}}
 	}
+	applyGuard(template, options.guard)
 	request := &pb.TreeRequest{
 		Credentials: options.Caller, Kind: &pb.TreeRequest_CreateDraft{CreateDraft: template},
 		IsSnapshot: !options.IsInPlace && !options.isStaged(), IsLocal: options.isStaged(),
@@ -87,6 +92,7 @@ func attemptSeal(cluster Cluster, options SealOptions, mayUseBase bool) (root ui
 	if err != nil {
 		return 0, err
 	}
+	seal.Scheduled, seal.Guard = options.scheduled, options.guard
 	publish := &pb.Publish{Directory: options.Directory, Name: []byte(options.Name), Draft: draft, Seal: seal}
 	if options.IsInPlace {
 		publish.Replaced = options.Source
@@ -131,6 +137,11 @@ func (build *builder) readSource() (err error) {
 	if !build.options.IsInPlace {
 		if build.captured, err = captureTree(build.cluster, build.options.Caller, build.draft, build.options.Source, build.packer); err != nil {
 			return err
+		}
+		if build.options.scheduled != nil {
+			if err := build.omitScheduledSnapshots(); err != nil {
+				return err
+			}
 		}
 		return build.walkTree()
 	}
@@ -188,13 +199,21 @@ func releaseDraft(cluster Cluster, draft uint64) error {
 	return err
 }
 
-// inspectRoot returns the current fragment of a sealed root, from its owner.
+// inspectRoot is inspectFragment for a sealed root.
 func inspectRoot(cluster Cluster, root uint64) (inode *pb.Inode, ownerSite uint32, err error) {
-	reply, err := cluster.Call(&pb.Message{Fragment: root, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Inspect{Inspect: &pb.Inspect{Fragments: []uint64{root}}}})
+	if inode, ownerSite, err = inspectFragment(cluster, root); err == nil && inode.Seal == nil {
+		return nil, 0, syscall.ESTALE
+	}
+	return inode, ownerSite, err
+}
+
+// inspectFragment returns the current inode of id, from its owner.
+func inspectFragment(cluster Cluster, id uint64) (inode *pb.Inode, ownerSite uint32, err error) {
+	reply, err := cluster.Call(&pb.Message{Fragment: id, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Inspect{Inspect: &pb.Inspect{Fragments: []uint64{id}}}})
 	if err != nil {
 		return nil, 0, err
 	}
-	if len(reply.Grants) == 0 || reply.Grants[0].Inode.Seal == nil {
+	if len(reply.Grants) == 0 {
 		return nil, 0, syscall.ESTALE
 	}
 	return reply.Grants[0].Inode, reply.Grants[0].OwnerSite, nil

@@ -1,10 +1,8 @@
 package sealedtree
 
 import (
-	"slices"
 	"strings"
 
-	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -41,12 +39,8 @@ func (selected selection) filterEntries(directory *pb.SealedNode) {
 	if selected == nil {
 		return
 	}
-	directory.Entries = slices.DeleteFunc(directory.Entries, func(entry *pb.Entry) bool {
+	removeEntries(directory, func(entry *pb.Entry) bool {
 		_, isSelected := selected[string(entry.Name)]
-		if !isSelected && fragment.IsDirectory(entry.Child) {
-			directory.Inode.SubdirectoryCount--
-		}
 		return !isSelected
 	})
-	directory.Inode.EntryCount = uint64(len(directory.Entries))
 }

@@ -159,6 +159,15 @@ func (node *Node) FindEntry(name string) *pb.Entry {
 
 // decodeNode returns a new message, which is valid although any mount may have written the manifest.
 func (tree *Tree) decodeNode(id uint64) (*pb.SealedNode, error) {
+	stored, err := tree.decodeUnguarded(id)
+	if err == nil && id == tree.Root.Id {
+		applyGuard(stored.Inode, tree.Root.Seal.GetGuard())
+	}
+	return stored, err
+}
+
+// decodeUnguarded is decodeNode with the permissions that the source of the top directory had.
+func (tree *Tree) decodeUnguarded(id uint64) (*pb.SealedNode, error) {
 	index, stored := fragment.GetSealedIndex(id), new(pb.SealedNode)
 	isDecoded := index < len(tree.encoded) && schema.Decode(stored, bytes.Clone(tree.encoded[index])) == nil
 	if isDecoded {

@@ -234,6 +234,8 @@ func checkUpdate(operation *pb.Operation) syscall.Errno {
 		isValid = isValidLockCommit(operation.Fragment, kind.CommitLocks)
 	case *pb.Operation_SetHold:
 		isValid = kind.SetHold.GetSite() <= fragment.MaxSite
+	case *pb.Operation_SetProtection:
+		isValid = kind.SetProtection != nil && state.IsValidProtection(operation.Fragment, kind.SetProtection.Protection)
 	case *pb.Operation_SetCopies:
 		isValid = kind.SetCopies.GetCompleteSites()|kind.SetCopies.GetSalvagedSites() == 0
 	default:

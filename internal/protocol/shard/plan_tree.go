@@ -31,7 +31,8 @@ func planPublish(publish *pb.Publish) ([]*pb.Operation, syscall.Errno) {
 		if errno := checkEntry(directory, expected); errno != 0 {
 			return nil, errno
 		}
-		operations = append(operations, &pb.Operation{Fragment: replaced, Kind: &pb.Operation_ChangeLink{ChangeLink: &pb.ChangeLink{Removed: link, DetachesTree: true}}})
+		removal := &pb.ChangeLink{Removed: link, DetachesTree: true, RequiresNoCopy: publish.RequiresNoCopy}
+		operations = append(operations, &pb.Operation{Fragment: replaced, Kind: &pb.Operation_ChangeLink{ChangeLink: removal}})
 	}
 	for _, operation := range operations {
 		operation.Draft = draft

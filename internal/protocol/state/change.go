@@ -162,6 +162,8 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 		return checkCreation(inode.Inode)
 	case *pb.Operation_SetHold:
 		inode.HoldSite = kind.SetHold.Site
+	case *pb.Operation_SetProtection:
+		return edit.setProtection(inode.Inode, kind.SetProtection)
 	case *pb.Operation_FenceMount:
 		edit.fenceMount(inode.Inode, kind.FenceMount.Mount)
 	case *pb.Operation_SetPin:
@@ -218,6 +220,7 @@ func (edit *change) purgeOrphan(inode *changedInode) {
 		state := edit.state
 		state.store.Delete(makeKey(tableOrphan, inode.Id))
 		state.deleteMoveOrder(inode.Id)
+		state.indexProtection(inode.Inode, false)
 		if inode.Seal != nil {
 			state.store.Delete(makeKey(tableIncompleteCopy, inode.Id))
 		}

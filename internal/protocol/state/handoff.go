@@ -97,6 +97,7 @@ func (state *machine) buildMoveRecord(inode *pb.Inode, candidate *pb.ReleaseCand
 func (state *machine) releaseFragment(inode *pb.Inode, destination uint32, delta *pb.EntryDelta) (rows []*pb.Row) {
 	inode.Epoch++
 	state.indexLinks(inode, inode.Links, false)
+	state.indexProtection(inode, false)
 	if IsOrphan(inode) {
 		state.store.Delete(makeKey(tableOrphan, inode.Id))
 	}
@@ -173,6 +174,7 @@ func (state *machine) installFragment(inode *pb.Inode, source uint32) {
 		state.adoptEntryCopy(inode)
 	}
 	state.indexLinks(inode, inode.Links, true)
+	state.indexProtection(inode, true)
 	state.requestPins(inode.Links)
 	if IsOrphan(inode) {
 		state.setFlag(makeKey(tableOrphan, inode.Id), true)

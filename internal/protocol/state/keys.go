@@ -34,6 +34,7 @@ const (
 	tableIncompleteCopy   = 'C' // sealed root
 	tableExtentHolder     = 'E' // extent, holder: an index of tableReference
 	tableFreeze           = 'F' // draft, fragment
+	tableProtected        = 'P' // owned directory with a Protection
 	tableReference        = 'H' // holder, extent -> Reference
 	tablePendingReference = 'Q' // holder, extent -> Reference
 )

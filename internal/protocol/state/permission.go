@@ -41,6 +41,8 @@ func CheckPermission(caller *pb.Credentials, inode *pb.Inode, operation *pb.Oper
 		return checkLinkChange(caller, inode, kind.ChangeLink)
 	case *pb.Operation_SetHold:
 		return checkOwnerOrWriter(caller, inode)
+	case *pb.Operation_SetProtection:
+		return checkProtectionChange(caller, inode)
 	case *pb.Operation_SetCopies:
 		return checkUnseal(caller, inode)
 	case *pb.Operation_CreateInode:

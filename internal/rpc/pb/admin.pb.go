@@ -715,7 +715,8 @@ type NodeStatus struct {
 	// queued_repair_count counts the replicas that the node knows to be damaged or offline, up to 4096.
 	QueuedRepairCount uint32 `protobuf:"varint,151,opt,name=queued_repair_count,json=queuedRepairCount,proto3" json:"queued_repair_count,omitempty"`
 	// lost_extent_count counts those of them for which no node had a good copy at the last attempt.
-	LostExtentCount uint32 `protobuf:"varint,152,opt,name=lost_extent_count,json=lostExtentCount,proto3" json:"lost_extent_count,omitempty"`
+	LostExtentCount uint32              `protobuf:"varint,152,opt,name=lost_extent_count,json=lostExtentCount,proto3" json:"lost_extent_count,omitempty"`
+	Protections     []*ProtectionStatus `protobuf:"bytes,240,rep,name=protections,proto3" json:"protections,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -916,6 +917,13 @@ func (x *NodeStatus) GetLostExtentCount() uint32 {
 		return x.LostExtentCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetProtections() []*ProtectionStatus {
+	if x != nil {
+		return x.Protections
+	}
+	return nil
 }
 
 // DiskStatus describes one data directory of a node.
@@ -1417,7 +1425,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x06roamfs\x1a\fformat.proto\x1a\n" +
-	"fsck.proto\x1a\fhealth.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xa8\x05\n" +
+	"fsck.proto\x1a\fhealth.proto\x1a\x10protection.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xa8\x05\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12*\n" +
@@ -1464,7 +1472,7 @@ const file_admin_proto_rawDesc = "" +
 	"sourceSite\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xfb\a\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xb8\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -1497,7 +1505,8 @@ const file_admin_proto_rawDesc = "" +
 	"\aversion\x18\xc8\x01 \x01(\v2\x13.roamfs.NodeVersionR\aversion\x12)\n" +
 	"\x05disks\x18\x96\x01 \x03(\v2\x12.roamfs.DiskStatusR\x05disks\x12/\n" +
 	"\x13queued_repair_count\x18\x97\x01 \x01(\rR\x11queuedRepairCount\x12+\n" +
-	"\x11lost_extent_count\x18\x98\x01 \x01(\rR\x0flostExtentCount\"\xd2\x01\n" +
+	"\x11lost_extent_count\x18\x98\x01 \x01(\rR\x0flostExtentCount\x12;\n" +
+	"\vprotections\x18\xf0\x01 \x03(\v2\x18.roamfs.ProtectionStatusR\vprotections\"\xd2\x01\n" +
 	"\n" +
 	"DiskStatus\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
@@ -1593,6 +1602,7 @@ var file_admin_proto_goTypes = []any{
 	(*SiteHistory)(nil),       // 25: roamfs.SiteHistory
 	(*Degradation)(nil),       // 26: roamfs.Degradation
 	(*NodeVersion)(nil),       // 27: roamfs.NodeVersion
+	(*ProtectionStatus)(nil),  // 28: roamfs.ProtectionStatus
 }
 var file_admin_proto_depIdxs = []int32{
 	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
@@ -1623,12 +1633,13 @@ var file_admin_proto_depIdxs = []int32{
 	11, // 25: roamfs.NodeStatus.mobility:type_name -> roamfs.MobilityCounters
 	27, // 26: roamfs.NodeStatus.version:type_name -> roamfs.NodeVersion
 	7,  // 27: roamfs.NodeStatus.disks:type_name -> roamfs.DiskStatus
-	10, // 28: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	28, // 28: roamfs.NodeStatus.protections:type_name -> roamfs.ProtectionStatus
+	10, // 29: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1639,6 +1650,7 @@ func file_admin_proto_init() {
 	file_format_proto_init()
 	file_fsck_proto_init()
 	file_health_proto_init()
+	file_protection_proto_init()
 	file_recovery_proto_init()
 	file_sitemap_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{

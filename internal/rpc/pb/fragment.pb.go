@@ -129,6 +129,8 @@ type Inode struct {
 	RetiredDirectories []uint64 `protobuf:"fixed64,44,rep,packed,name=retired_directories,json=retiredDirectories,proto3" json:"retired_directories,omitempty"`
 	// snapshots has the drafts of the latest snapshots of this directory, newest first. It is a hint, and no lease covers it.
 	Snapshots []uint64 `protobuf:"fixed64,45,rep,packed,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// protection makes the owner of this directory take its snapshots.
+	Protection *Protection `protobuf:"bytes,240,opt,name=protection,proto3" json:"protection,omitempty"`
 	// omitted_slice_count is the number of slices that this copy lacks. It is 0 except in the stored row of a file
 	// with pages, beside a Grant.slice_patch, and after Read.may_omit_slices.
 	OmittedSliceCount uint32 `protobuf:"varint,80,opt,name=omitted_slice_count,json=omittedSliceCount,proto3" json:"omitted_slice_count,omitempty"`
@@ -398,6 +400,13 @@ func (x *Inode) GetSnapshots() []uint64 {
 	return nil
 }
 
+func (x *Inode) GetProtection() *Protection {
+	if x != nil {
+		return x.Protection
+	}
+	return nil
+}
+
 func (x *Inode) GetOmittedSliceCount() uint32 {
 	if x != nil {
 		return x.OmittedSliceCount
@@ -507,7 +516,9 @@ type Seal struct {
 	// salvaged_sites has bit N set if site N was removed, and the root's owner keeps all extents of its share.
 	SalvagedSites uint32 `protobuf:"varint,11,opt,name=salvaged_sites,json=salvagedSites,proto3" json:"salvaged_sites,omitempty"`
 	// replaces_root_user gives uid the nodes that the manifest states for user 0. The owner sets it with is_squashed, from format version 3.
-	ReplacesRootUser bool `protobuf:"varint,42,opt,name=replaces_root_user,json=replacesRootUser,proto3" json:"replaces_root_user,omitempty"`
+	ReplacesRootUser bool               `protobuf:"varint,42,opt,name=replaces_root_user,json=replacesRootUser,proto3" json:"replaces_root_user,omitempty"`
+	Scheduled        *ScheduledSnapshot `protobuf:"bytes,240,opt,name=scheduled,proto3" json:"scheduled,omitempty"`
+	Guard            *AccessGuard       `protobuf:"bytes,241,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -624,6 +635,20 @@ func (x *Seal) GetReplacesRootUser() bool {
 		return x.ReplacesRootUser
 	}
 	return false
+}
+
+func (x *Seal) GetScheduled() *ScheduledSnapshot {
+	if x != nil {
+		return x.Scheduled
+	}
+	return nil
+}
+
+func (x *Seal) GetGuard() *AccessGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
 }
 
 type SealShare struct {
@@ -1688,6 +1713,7 @@ type Operation struct {
 	//	*Operation_SetLock
 	//	*Operation_SetHold
 	//	*Operation_SetCopies
+	//	*Operation_SetProtection
 	//	*Operation_WriteThrough
 	//	*Operation_Settle
 	//	*Operation_CommitLocks
@@ -1824,6 +1850,15 @@ func (x *Operation) GetSetCopies() *SetCopies {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetCopies); ok {
 			return x.SetCopies
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSetProtection() *SetProtection {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetProtection); ok {
+			return x.SetProtection
 		}
 	}
 	return nil
@@ -2057,6 +2092,10 @@ type Operation_SetCopies struct {
 	SetCopies *SetCopies `protobuf:"bytes,50,opt,name=set_copies,json=setCopies,proto3,oneof"`
 }
 
+type Operation_SetProtection struct {
+	SetProtection *SetProtection `protobuf:"bytes,240,opt,name=set_protection,json=setProtection,proto3,oneof"`
+}
+
 type Operation_WriteThrough struct {
 	WriteThrough *WriteThrough `protobuf:"bytes,110,opt,name=write_through,json=writeThrough,proto3,oneof"`
 }
@@ -2141,6 +2180,8 @@ func (*Operation_SetLock) isOperation_Kind() {}
 func (*Operation_SetHold) isOperation_Kind() {}
 
 func (*Operation_SetCopies) isOperation_Kind() {}
+
+func (*Operation_SetProtection) isOperation_Kind() {}
 
 func (*Operation_WriteThrough) isOperation_Kind() {}
 
@@ -3023,9 +3064,11 @@ type ChangeLink struct {
 	// detaches_tree lets a directory that is sealed or not empty become an orphan.
 	DetachesTree bool `protobuf:"varint,3,opt,name=detaches_tree,json=detachesTree,proto3" json:"detaches_tree,omitempty"`
 	// is_replaced states that a rename takes the removed name.
-	IsReplaced    bool `protobuf:"varint,250,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReplaced bool `protobuf:"varint,250,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	// requires_no_copy fails the operation with CODE_CONFLICT if the fragment has Seal.copy_sites.
+	RequiresNoCopy bool `protobuf:"varint,240,opt,name=requires_no_copy,json=requiresNoCopy,proto3" json:"requires_no_copy,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeLink) Reset() {
@@ -3082,6 +3125,13 @@ func (x *ChangeLink) GetDetachesTree() bool {
 func (x *ChangeLink) GetIsReplaced() bool {
 	if x != nil {
 		return x.IsReplaced
+	}
+	return false
+}
+
+func (x *ChangeLink) GetRequiresNoCopy() bool {
+	if x != nil {
+		return x.RequiresNoCopy
 	}
 	return false
 }
@@ -3549,7 +3599,8 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\"\xde\t\n" +
+	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\x93\n" +
+	"\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3585,7 +3636,10 @@ const file_fragment_proto_rawDesc = "" +
 	"\vis_detached\x18+ \x01(\bR\n" +
 	"isDetached\x12/\n" +
 	"\x13retired_directories\x18, \x03(\x06R\x12retiredDirectories\x12\x1c\n" +
-	"\tsnapshots\x18- \x03(\x06R\tsnapshots\x12.\n" +
+	"\tsnapshots\x18- \x03(\x06R\tsnapshots\x123\n" +
+	"\n" +
+	"protection\x18\xf0\x01 \x01(\v2\x12.roamfs.ProtectionR\n" +
+	"protection\x12.\n" +
 	"\x13omitted_slice_count\x18P \x01(\rR\x11omittedSliceCount\x12'\n" +
 	"\x0flock_generation\x18n \x01(\x04R\x0elockGeneration\x12;\n" +
 	"\x1ais_lock_delegation_revoked\x18o \x01(\bR\x17isLockDelegationRevoked\x126\n" +
@@ -3594,7 +3648,7 @@ const file_fragment_proto_rawDesc = "" +
 	"isLinkable\"6\n" +
 	"\bTrashKey\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xaf\x03\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\x95\x04\n" +
 	"\x04Seal\x12'\n" +
 	"\x0finline_manifest\x18\x01 \x01(\fR\x0einlineManifest\x129\n" +
 	"\x10manifest_extents\x18\x02 \x03(\v2\x0e.roamfs.ExtentR\x0fmanifestExtents\x12\x1d\n" +
@@ -3611,7 +3665,9 @@ const file_fragment_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isSquashed\x12%\n" +
 	"\x0esalvaged_sites\x18\v \x01(\rR\rsalvagedSites\x12,\n" +
-	"\x12replaces_root_user\x18* \x01(\bR\x10replacesRootUser\"a\n" +
+	"\x12replaces_root_user\x18* \x01(\bR\x10replacesRootUser\x128\n" +
+	"\tscheduled\x18\xf0\x01 \x01(\v2\x19.roamfs.ScheduledSnapshotR\tscheduled\x12*\n" +
+	"\x05guard\x18\xf1\x01 \x01(\v2\x13.roamfs.AccessGuardR\x05guard\"a\n" +
 	"\tSealShare\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12!\n" +
 	"\fextent_count\x18\x02 \x01(\x04R\vextentCount\x12\x1d\n" +
@@ -3698,7 +3754,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\xcb\f\n" +
+	"sourceSite\"\x8c\r\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -3708,7 +3764,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\bset_lock\x18\x06 \x01(\v2\f.roamfs.LockH\x00R\asetLock\x12,\n" +
 	"\bset_hold\x18\a \x01(\v2\x0f.roamfs.SetHoldH\x00R\asetHold\x122\n" +
 	"\n" +
-	"set_copies\x182 \x01(\v2\x11.roamfs.SetCopiesH\x00R\tsetCopies\x12;\n" +
+	"set_copies\x182 \x01(\v2\x11.roamfs.SetCopiesH\x00R\tsetCopies\x12?\n" +
+	"\x0eset_protection\x18\xf0\x01 \x01(\v2\x15.roamfs.SetProtectionH\x00R\rsetProtection\x12;\n" +
 	"\rwrite_through\x18n \x01(\v2\x14.roamfs.WriteThroughH\x00R\fwriteThrough\x12(\n" +
 	"\x06settle\x18x \x01(\v2\x0e.roamfs.SettleH\x00R\x06settle\x128\n" +
 	"\fcommit_locks\x18o \x01(\v2\x13.roamfs.CommitLocksH\x00R\vcommitLocks\x128\n" +
@@ -3811,14 +3868,15 @@ const file_fragment_proto_rawDesc = "" +
 	"\x0eexpected_child\x18\x02 \x01(\x06R\rexpectedChild\x12#\n" +
 	"\rnames_created\x18\x03 \x01(\bR\fnamesCreated\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x1b\n" +
-	"\tis_relink\x18\x05 \x01(\bR\bisRelink\"\xab\x01\n" +
+	"\tis_relink\x18\x05 \x01(\bR\bisRelink\"\xd6\x01\n" +
 	"\n" +
 	"ChangeLink\x12,\n" +
 	"\aremoved\x18\x01 \x01(\v2\x12.roamfs.ParentLinkR\aremoved\x12(\n" +
 	"\x05added\x18\x02 \x01(\v2\x12.roamfs.ParentLinkR\x05added\x12#\n" +
 	"\rdetaches_tree\x18\x03 \x01(\bR\fdetachesTree\x12 \n" +
 	"\vis_replaced\x18\xfa\x01 \x01(\bR\n" +
-	"isReplaced\"X\n" +
+	"isReplaced\x12)\n" +
+	"\x10requires_no_copy\x18\xf0\x01 \x01(\bR\x0erequiresNoCopy\"X\n" +
 	"\fPublishDraft\x12&\n" +
 	"\x04link\x18\x01 \x01(\v2\x12.roamfs.ParentLinkR\x04link\x12 \n" +
 	"\x04seal\x18\x02 \x01(\v2\f.roamfs.SealR\x04seal\"x\n" +
@@ -3906,6 +3964,10 @@ var file_fragment_proto_goTypes = []any{
 	(*AdoptExtents)(nil),          // 38: roamfs.AdoptExtents
 	(*ReplaceSlices)(nil),         // 39: roamfs.ReplaceSlices
 	(*Purge)(nil),                 // 40: roamfs.Purge
+	(*Protection)(nil),            // 41: roamfs.Protection
+	(*ScheduledSnapshot)(nil),     // 42: roamfs.ScheduledSnapshot
+	(*AccessGuard)(nil),           // 43: roamfs.AccessGuard
+	(*SetProtection)(nil),         // 44: roamfs.SetProtection
 }
 var file_fragment_proto_depIdxs = []int32{
 	6,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
@@ -3916,57 +3978,61 @@ var file_fragment_proto_depIdxs = []int32{
 	17, // 5: roamfs.Inode.last_move:type_name -> roamfs.MoveRecord
 	3,  // 6: roamfs.Inode.seal:type_name -> roamfs.Seal
 	5,  // 7: roamfs.Inode.freeze:type_name -> roamfs.Freeze
-	2,  // 8: roamfs.Inode.foreign_trash:type_name -> roamfs.TrashKey
-	9,  // 9: roamfs.Seal.manifest_extents:type_name -> roamfs.Extent
-	4,  // 10: roamfs.Seal.shares:type_name -> roamfs.SealShare
-	9,  // 11: roamfs.Slice.extent:type_name -> roamfs.Extent
-	10, // 12: roamfs.SlicePatch.slices:type_name -> roamfs.Slice
-	0,  // 13: roamfs.Lock.type:type_name -> roamfs.LockType
-	13, // 14: roamfs.CommitLocks.locks:type_name -> roamfs.Lock
-	21, // 15: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
-	23, // 16: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
-	24, // 17: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
-	26, // 18: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
-	13, // 19: roamfs.Operation.set_lock:type_name -> roamfs.Lock
-	28, // 20: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
-	33, // 21: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
-	25, // 22: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
-	20, // 23: roamfs.Operation.settle:type_name -> roamfs.Settle
-	14, // 24: roamfs.Operation.commit_locks:type_name -> roamfs.CommitLocks
-	29, // 25: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	30, // 26: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	31, // 27: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	35, // 28: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	36, // 29: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	37, // 30: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	38, // 31: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	40, // 32: roamfs.Operation.purge:type_name -> roamfs.Purge
-	39, // 33: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	32, // 34: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
-	15, // 35: roamfs.Operation.revoke_lock_delegation:type_name -> roamfs.RevokeLockDelegation
-	16, // 36: roamfs.Operation.restore_lock_delegation:type_name -> roamfs.RestoreLockDelegation
-	34, // 37: roamfs.Operation.check_creation:type_name -> roamfs.CheckCreation
-	22, // 38: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
-	22, // 39: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
-	22, // 40: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
-	9,  // 41: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
-	27, // 42: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	10, // 43: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	10, // 44: roamfs.ContentChange.holes:type_name -> roamfs.Slice
-	1,  // 45: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	7,  // 46: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	6,  // 47: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	6,  // 48: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	6,  // 49: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
-	3,  // 50: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
-	9,  // 51: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	10, // 52: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	9,  // 53: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	41, // 8: roamfs.Inode.protection:type_name -> roamfs.Protection
+	2,  // 9: roamfs.Inode.foreign_trash:type_name -> roamfs.TrashKey
+	9,  // 10: roamfs.Seal.manifest_extents:type_name -> roamfs.Extent
+	4,  // 11: roamfs.Seal.shares:type_name -> roamfs.SealShare
+	42, // 12: roamfs.Seal.scheduled:type_name -> roamfs.ScheduledSnapshot
+	43, // 13: roamfs.Seal.guard:type_name -> roamfs.AccessGuard
+	9,  // 14: roamfs.Slice.extent:type_name -> roamfs.Extent
+	10, // 15: roamfs.SlicePatch.slices:type_name -> roamfs.Slice
+	0,  // 16: roamfs.Lock.type:type_name -> roamfs.LockType
+	13, // 17: roamfs.CommitLocks.locks:type_name -> roamfs.Lock
+	21, // 18: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
+	23, // 19: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
+	24, // 20: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
+	26, // 21: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
+	13, // 22: roamfs.Operation.set_lock:type_name -> roamfs.Lock
+	28, // 23: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
+	33, // 24: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
+	44, // 25: roamfs.Operation.set_protection:type_name -> roamfs.SetProtection
+	25, // 26: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
+	20, // 27: roamfs.Operation.settle:type_name -> roamfs.Settle
+	14, // 28: roamfs.Operation.commit_locks:type_name -> roamfs.CommitLocks
+	29, // 29: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	30, // 30: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	31, // 31: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	35, // 32: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	36, // 33: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	37, // 34: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	38, // 35: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	40, // 36: roamfs.Operation.purge:type_name -> roamfs.Purge
+	39, // 37: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	32, // 38: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
+	15, // 39: roamfs.Operation.revoke_lock_delegation:type_name -> roamfs.RevokeLockDelegation
+	16, // 40: roamfs.Operation.restore_lock_delegation:type_name -> roamfs.RestoreLockDelegation
+	34, // 41: roamfs.Operation.check_creation:type_name -> roamfs.CheckCreation
+	22, // 42: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	22, // 43: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	22, // 44: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
+	9,  // 45: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
+	27, // 46: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	10, // 47: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	10, // 48: roamfs.ContentChange.holes:type_name -> roamfs.Slice
+	1,  // 49: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	7,  // 50: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	6,  // 51: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	6,  // 52: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	6,  // 53: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
+	3,  // 54: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
+	9,  // 55: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	10, // 56: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	9,  // 57: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -3974,6 +4040,7 @@ func file_fragment_proto_init() {
 	if File_fragment_proto != nil {
 		return
 	}
+	file_protection_proto_init()
 	file_fragment_proto_msgTypes[18].OneofWrappers = []any{
 		(*Operation_SetAttributes)(nil),
 		(*Operation_SetXattr)(nil),
@@ -3982,6 +4049,7 @@ func file_fragment_proto_init() {
 		(*Operation_SetLock)(nil),
 		(*Operation_SetHold)(nil),
 		(*Operation_SetCopies)(nil),
+		(*Operation_SetProtection)(nil),
 		(*Operation_WriteThrough)(nil),
 		(*Operation_Settle)(nil),
 		(*Operation_CommitLocks)(nil),

@@ -62,6 +62,7 @@ type handlerEntry[Handler any] struct {
 type Endpoint struct {
 	credentials     *pki.Credentials
 	generation      string
+	usesMountRole   bool
 	logger          *slog.Logger
 	messageHandlers [256]atomic.Pointer[handlerEntry[MessageHandler]]
 	callHandlers    [256]atomic.Pointer[handlerEntry[CallHandler]]
@@ -100,8 +101,13 @@ func NewEndpoint(credentials *pki.Credentials, logger *slog.Logger) *Endpoint {
 	return endpoint
 }
 
-// GetIdentity returns the identity of the endpoint's own certificate.
-func (endpoint *Endpoint) GetIdentity() pki.Identity { return endpoint.credentials.GetIdentity() }
+// GetIdentity returns the identity of the endpoint's own certificate, as UseMountRole has changed it.
+func (endpoint *Endpoint) GetIdentity() pki.Identity {
+	if endpoint.usesMountRole {
+		return convertToMount(endpoint.credentials.GetIdentity())
+	}
+	return endpoint.credentials.GetIdentity()
+}
 
 // GetStarvationAllowance returns the result of a clock.StarvationMeter for this process.
 func (endpoint *Endpoint) GetStarvationAllowance() time.Duration {

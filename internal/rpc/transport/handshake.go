@@ -41,6 +41,7 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	}
 	config.NextProtos, config.DynamicRecordSizingDisabled = endpoint.listProtocols(), true
 	endpoint.addGenerationCheck(config)
+	getPeerIdentity := endpoint.addRoleNegotiation(config)
 	releaseSlot := endpoint.addHandshakeQueue(config, buffered)
 	defer releaseSlot()
 	stream, startTime := newStream(buffered, config), time.Now()
@@ -58,6 +59,7 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	if err != nil {
 		return nil, err
 	}
+	identity = getPeerIdentity(identity)
 	buffered.isBuffering = true
 	conn := &Conn{endpoint: endpoint, socket: buffered, identity: identity, serial: pki.FormatSerial(state.PeerCertificates[0])}
 	conn.commonFormat = parseProtocol(state.NegotiatedProtocol)

@@ -129,6 +129,8 @@ func findDamage(view state.View, shard uint32, inode *pb.Inode, entries []*pb.En
 		return fmt.Sprintf("its mode is %#o", inode.Mode)
 	case inode.EntryCount != uint64(len(entries)):
 		return fmt.Sprintf("its entry count is %d, and it has %d entries", inode.EntryCount, len(entries))
+	case inode.Protection != nil && !view.IsProtectionIndexed(inode.Id):
+		return "its protection policy is not in the index, so no node takes its snapshots"
 	case fragment.IsDirectory(inode.Id):
 		return findLinkDamage(inode)
 	}

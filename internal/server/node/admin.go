@@ -46,6 +46,9 @@ func (node *Node) handleAdminCall(ctx context.Context, caller pki.Identity, payl
 	if err != nil {
 		return transport.Payload{}, err
 	}
+	if caller.RootSquash {
+		admin.HideProtectedNames(response)
+	}
 	return transport.NewPayload(state.Encode(response)), nil
 }
 

@@ -79,6 +79,8 @@ type Config struct {
 	Paging shard.PagingLimits
 	// RelayPolicy says when other nodes serve the reads of a shard too. The zero value means relay.DefaultPolicy.
 	RelayPolicy relay.Policy
+	// Protector, unless it is nil, takes scheduled snapshots. The node closes it.
+	Protector Protector
 }
 
 // Node is a running storage node.
@@ -129,6 +131,10 @@ type Node struct {
 	health    healthMonitor
 	traffic   trafficTable
 
+	protector Protector
+	// protectionMutex keeps an older scan from replacing a newer one.
+	protectionMutex sync.Mutex
+
 	// replicas is indexed by shard. An element is set when the node first holds that replica.
 	replicas   []atomic.Pointer[shardReplica]
 	mapReplica atomic.Pointer[mapReplica]
@@ -155,6 +161,7 @@ func Start(config Config) (_ *Node, err error) {
 		paging:           config.Paging,
 		prefetchThrottle: newPrefetchThrottle(),
 		programVersion:   config.ProgramVersion,
+		protector:        config.Protector,
 	}
 	defer func() {
 		if err != nil {
@@ -327,6 +334,11 @@ func (node *Node) startServices(config *Config) error {
 	node.services.Go(func() { node.admission.runLoop(ctx) })
 	node.services.Go(func() { node.runUsageCounts(ctx) })
 	node.services.Go(func() { node.exitAfterDamage(ctx) })
+	if node.protector != nil {
+		var scans sync.WaitGroup // It ends first, while the node still serves the protector's last requests.
+		scanContext := node.addGoroutineGroup(&scans)
+		scans.Go(func() { node.runProtectionScans(scanContext) })
+	}
 	return nil
 }
 

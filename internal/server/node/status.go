@@ -142,6 +142,7 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 		RebuiltBytes:          uint64(extents.RebuiltBytes), RebuildBytesPerSecond: uint64(extents.RebuildBytesPerSecond),
 	}
 	status.Version, status.Disks = node.getVersion(), node.listDisks()
+	status.Protections = node.listProtections(ctx)
 	status.QueuedRepairCount = uint32(node.extents.GetQueuedRepairCount())
 	status.LostExtentCount = uint32(node.extents.GetLostExtentCount())
 	status.LaggingExtentSets = slices.DeleteFunc(slices.Clone(status.CompleteExtentSets), func(group uint32) bool { return slices.Contains(currentGroups, group) })

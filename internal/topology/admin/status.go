@@ -19,6 +19,8 @@ type Status struct {
 	Links                 []LinkStatus `json:"links"`
 	MovesInFlight         uint64       `json:"moves_in_flight"`
 	UnderReplicatedShards int          `json:"under_replicated_shards"`
+	// Protections has the policies of the directories that the reachable sites own.
+	Protections []Protection `json:"protections"`
 	// RunningRemovedSites have answered, although another site reports their removal. That site may run on wrong disks.
 	RunningRemovedSites []string `json:"running_removed_sites,omitempty"`
 }
@@ -59,8 +61,9 @@ type SiteStatus struct {
 	RackViolations []RackViolation `json:"rack_violations"`
 	Nodes          []NodeStatus    `json:"nodes"`
 
-	Map   *pb.SiteMap `json:"-"`
-	links []LinkStatus
+	Map         *pb.SiteMap `json:"-"`
+	links       []LinkStatus
+	protections []*pb.ProtectionStatus
 	// linkedSites is the bit set of the sites that any leader of its groups knows. Other nodes may have an old site map.
 	linkedSites uint32
 }
@@ -136,6 +139,7 @@ func (client *Client) GetStatus(ctx context.Context) *Status {
 		}
 		return site
 	})
+	status.Protections = client.summarizeProtections(status.Sites)
 	for _, site := range config.Sites {
 		if reachableSites.Load()&client.GetConfig().GetRemovedSiteMask()&(1<<site.Number) != 0 {
 			status.RunningRemovedSites = append(status.RunningRemovedSites, site.Name)
@@ -185,6 +189,7 @@ func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus
 			}
 		}
 		status.Mobility.addCounters(node.Mobility)
+		status.protections = append(status.protections, node.Protections...)
 		status.Nodes = append(status.Nodes, client.summarizeNode(node, response, leaders))
 	}
 	status.links = client.summarizeLinks(status.Name, response.Nodes)

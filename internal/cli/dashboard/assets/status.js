@@ -1,6 +1,7 @@
 // Renders status.json: the summary, the sites, the map and the traffic.
 
 import { createCell, createElement, createLabelledCell, createRow, createSiteLabel, formatBytes, formatCount, formatRate, setSiteColor, sumValues, updateContent } from "./elements.js";
+import { renderProtections } from "./protection.js";
 
 const busyBytesPerSecond = 125_000;
 const maxLabelledLinkCount = 15;
@@ -14,6 +15,7 @@ export function renderStatus(status) {
   updateContent("links", ...links.map(createLinkRow));
   renderSummary(status, links);
   renderMap(status.sites, links);
+  renderProtections(status.protections);
 }
 
 export const isServing = (site) => site.reachable && !site.suspension && site.leaderless_shards.length === 0;

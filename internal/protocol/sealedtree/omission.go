@@ -1,0 +1,67 @@
+package sealedtree
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// StagingPrefix and digits form the name of a directory in which a restore prepares its files.
+const StagingPrefix = ".roamfs-restore-"
+
+// isStagingDirectory selects what no snapshot contains. A restore of that snapshot would bring back the unfinished work of another.
+func isStagingDirectory(entry *pb.Entry) bool {
+	digits, hasPrefix := bytes.CutPrefix(entry.Name, []byte(StagingPrefix))
+	return hasPrefix && fragment.IsDirectory(entry.Child) && len(digits) > 0 && len(bytes.Trim(digits, "0123456789")) == 0
+}
+
+// omitScheduledSnapshots removes the scheduled snapshots from the captured source of another one. A show would otherwise contain
+// each of its shots a hundred times, and a tree that contains its own snapshots would double with each.
+func (build *builder) omitScheduledSnapshots() error {
+	var directories []*pb.SealedNode
+	var roots []uint64
+	for _, id := range slices.Sorted(maps.Keys(build.captured)) {
+		node, previousCount := build.captured[id].node, len(roots)
+		for _, entry := range node.GetEntries() {
+			if mayBeScheduled(entry) {
+				roots = append(roots, entry.Child)
+			}
+		}
+		if len(roots) > previousCount {
+			directories = append(directories, node)
+		}
+	}
+	isOmitted := map[uint64]bool{}
+	err := build.cluster.RunAll(len(roots), maxConcurrentBatches, func(index int) error {
+		// An unreachable one must not stop the snapshots of a tree that has left its site, so its name has to suffice.
+		inode, _, err := inspectRoot(build.cluster, roots[index])
+		if err != nil && !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.EHOSTUNREACH) {
+			return err
+		}
+		build.mutex.Lock()
+		defer build.mutex.Unlock()
+		isOmitted[roots[index]] = err != nil || inode.Seal.Scheduled != nil
+		return nil
+	})
+	for _, directory := range directories {
+		removeEntries(directory, func(entry *pb.Entry) bool { return isOmitted[entry.Child] })
+	}
+	return err
+}
+
+// removeEntries removes the entries of directory that isRemoved selects, and corrects its counts.
+func removeEntries(directory *pb.SealedNode, isRemoved func(*pb.Entry) bool) {
+	directory.Entries = slices.DeleteFunc(directory.Entries, func(entry *pb.Entry) bool {
+		isEntryRemoved := isRemoved(entry)
+		if isEntryRemoved && fragment.IsDirectory(entry.Child) {
+			directory.Inode.SubdirectoryCount--
+		}
+		return isEntryRemoved
+	})
+	directory.Inode.EntryCount = uint64(len(directory.Entries))
+}

@@ -1,0 +1,94 @@
+package state
+
+import (
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// MinProtectionInterval is the least Protection.interval_ns.
+	MinProtectionInterval = 10 * time.Second
+	// MaxProtectionDuration bounds the interval and the retention, so that sums of times do not overflow.
+	MaxProtectionDuration = 20 * 365 * 24 * time.Hour
+	// maxProtectionCredentialBytes has room for thousands of groups. Each read of the directory carries them.
+	maxProtectionCredentialBytes = 16 << 10
+)
+
+// IsValidProtection reports whether a mount may set policy, which may be nil, on the fragment id.
+func IsValidProtection(id uint64, policy *pb.Protection) bool {
+	isWritableDirectory := func(id uint64) bool { return fragment.IsDirectory(id) && !fragment.IsSealed(id) }
+	if policy == nil {
+		return isWritableDirectory(id)
+	}
+	interval, retention := time.Duration(policy.IntervalNs), time.Duration(policy.RetentionNs)
+	return isWritableDirectory(id) && isWritableDirectory(policy.SnapshotDirectory) &&
+		interval >= MinProtectionInterval && retention > 0 && max(interval, retention) <= MaxProtectionDuration
+}
+
+// GetProtectionCaller returns the credentials of the user who has set policy.
+func GetProtectionCaller(policy *pb.Protection) *pb.Credentials {
+	return decodeRow[pb.Credentials](slices.Clone(policy.GetCredentials()))
+}
+
+// checkProtectionChange admits root, the user who has set the present policy and, if there is none, the owner of directory.
+// So the owner of a shot cannot end the backup that an administrator has set.
+func checkProtectionChange(caller *pb.Credentials, directory *pb.Inode) error {
+	uid := directory.Uid
+	if directory.Protection != nil {
+		uid = GetProtectionCaller(directory.Protection).Uid
+	}
+	if !permission.HasOwnerRights(caller, uid, directory.Gid) {
+		return syscall.EPERM
+	}
+	return nil
+}
+
+func (edit *change) setProtection(directory *pb.Inode, operation *pb.SetProtection) error {
+	policy := operation.Protection.CloneVT()
+	if policy != nil {
+		policy.TimeNs, policy.Credentials = edit.timeNs, Encode(edit.origin.GetCredentials())
+	}
+	if len(policy.GetCredentials()) > maxProtectionCredentialBytes {
+		return syscall.E2BIG
+	}
+	directory.Protection = policy
+	edit.addWrite(func() { edit.state.setFlag(makeKey(tableProtected, directory.Id), policy != nil) })
+	return nil
+}
+
+// indexProtection follows the arrival of inode at this site, or its departure or deletion.
+func (state *machine) indexProtection(inode *pb.Inode, isOwned bool) {
+	if inode.Protection != nil {
+		state.setFlag(makeKey(tableProtected, inode.Id), isOwned)
+	}
+}
+
+// IsProtectionIndexed reports whether ListProtected would find the policy of the owned directory id.
+func (view View) IsProtectionIndexed(id uint64) bool {
+	_, isIndexed := view.rows.Get(makeKey(tableProtected, id))
+	return isIndexed
+}
+
+// ListProtected returns the owned directories that have a policy and a name.
+func (view View) ListProtected() []*pb.Inode {
+	return slices.DeleteFunc(view.GetHeaders(view.listIDs(tableProtected, 0, math.MaxInt)), func(directory *pb.Inode) bool {
+		return directory.GetProtection() == nil || IsOrphan(directory) || HasRetiredLink(directory)
+	})
+}
+
+// IsRedundant reports whether a sealed tree with seal, whose root ownerSite owns, survives the loss of any one of the sites in the bit set
+// remainingSites. A complete copy has the root, its path and each extent. Beside a single one, the owner and the shares must be elsewhere.
+func IsRedundant(seal *pb.Seal, ownerSite, remainingSites uint32) bool {
+	completeSites := fragment.ListSites(seal.GetCompleteSites() & remainingSites)
+	if len(completeSites) != 1 {
+		return len(completeSites) > 1
+	}
+	isElsewhere := func(site uint32) bool { return site != completeSites[0] && remainingSites&(1<<site) != 0 }
+	return isElsewhere(ownerSite) && !slices.ContainsFunc(seal.Shares, func(share *pb.SealShare) bool { return !isElsewhere(share.Site) })
+}
