@@ -142,6 +142,13 @@ func checkSamba(run applicationRun) {
 		}
 	}
 
+	// A saved file inherits another site's default ACL, which the client then sees. Samba names the Unix user N S-1-22-1-N.
+	run.runCommand(run.vancouver, "sh", "-ec", "mkdir shot; setfacl -m d:u:2001:r shot")
+	output := runSession("put sent0 shot/scene", "showacls", "ls shot/scene", "!getfacl -cn "+run.vancouver+"/shot/scene")
+	if !strings.Contains(output, "S-1-22-1-2001") || !strings.Contains(output, "user:2001:r--\n") {
+		run.t.Errorf("the session printed %q, expected the entry of user 2001 from both Samba and getfacl", output)
+	}
+
 	locked := openTestFile(run.t, run.vancouver+"/renamed", os.O_RDWR)
 	harness.RequireNoError(run.t, errors.Join(unix.FcntlFlock(locked.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}), writeAt(locked, []byte("locked"), 0)))
 	if output := runSession("get renamed"); !strings.Contains(output, "NT_STATUS_FILE_LOCK_CONFLICT") {

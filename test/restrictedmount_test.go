@@ -35,7 +35,7 @@ func TestReadOnlyCertificateReadsAndChangesNothing(t *testing.T) {
 		sqlite3 shot/database 'create table t (x); insert into t values (42)'; $0 seal shot --as snapshot`, func(second *mountFixture) {
 		second.certificatePath = second.cluster.WriteCertificate(pki.Identity{Role: pki.RoleMount, Site: 1, Name: "reader", IsReadOnly: true})
 	})
-	expectOutput(t, second.newShellCommand(0, nil, `$0 where -r shot; $0 where -r snapshot; $0 prefetch shot --wait; $0 status .
+	expectOutput(t, second.newShellCommand(0, nil, `$0 where -r shot; $0 where -r snapshot; $0 prefetch shot --wait; $0 status .; $0 trash list shot
 		seq 200000 | cmp - shot/large; cmp shot/large snapshot/large; flock -s shot/scene cat shot/scene; sqlite3 shot/database 'select x from t'`), true, "text\n42")
 	expectOutput(t, first.newShellCommand(0, nil, "echo changed >shot/scene"), true, "")
 	expectOutput(t, second.newShellCommand(0, nil, "touch new"), false, "Read-only")

@@ -137,7 +137,7 @@ func listSubjects(mutation *pb.Mutation) []subject {
 	switch update := mutation.GetUpdate(); {
 	case update.GetSetLock() != nil || update.GetCommitLocks() != nil:
 		return []subject{{update.Fragment, subjectLock}}
-	case update.GetSetAttributes() != nil && update.GetSetAttributes().Mode != nil:
+	case update.GetSetAttributes() != nil && update.GetSetAttributes().Mode != nil, getAccessACL(update) != "":
 		return []subject{{update.Fragment, subjectMode}}
 	case update.GetSetAttributes() != nil || update.GetAcquireWrite().GetTruncate() || update.GetCommitWrite().GetChange() != nil || update.GetWriteThrough() != nil:
 		return []subject{{update.Fragment, subjectContent}}
@@ -271,6 +271,9 @@ func (model *model) applyUpdate(applied *mutationRecord, update *pb.Operation) {
 	case attributes != nil && attributes.Mode != nil:
 		edited := model.editFragment(id)
 		edited.mode = edited.mode&syscall.S_IFMT | attributes.GetMode()
+	case getAccessACL(update) != "":
+		edited := model.editFragment(id)
+		edited.mode = edited.mode&^0o777 | getAccessACL(update).GetMode()
 	case attributes != nil && attributes.Size != nil || update.GetAcquireWrite().GetTruncate():
 		edited := model.editFragment(id)
 		edited.size, edited.records = 0, nil

@@ -174,7 +174,7 @@ func (load *workload) changeAttributes(mount *mount) {
 	case !fragment.IsDirectory(id) && sim.drawChance(0.3):
 		mount.setAttributes(id, &pb.SetAttributes{Size: new(uint64)})
 	default:
-		mount.setAttributes(id, &pb.SetAttributes{Mode: new(sim.random.Uint32N(0o1000))})
+		mount.changePermissions(id, sim.random.Uint32N(0o1000))
 	}
 }
 

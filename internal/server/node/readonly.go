@@ -22,6 +22,11 @@ func isPermittedReadOnly(message *pb.Message) bool {
 	case *pb.Message_TreeRequest:
 		_, isCount := body.TreeRequest.GetKind().(*pb.TreeRequest_CountPending)
 		return isCount
+	case *pb.Message_Trash:
+		switch body.Trash.GetKind().(type) {
+		case *pb.TrashRequest_ListDirectories, *pb.TrashRequest_ListEntries:
+			return true
+		}
 	case *pb.Message_Mutation:
 		return isReaderOperation(body.Mutation.GetUpdate())
 	}
