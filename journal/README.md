@@ -297,6 +297,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Bug 443: `fsync` and `close` succeeded after a lost lock](bugs/443-fsync-and-close-hide-lost-lock.md)
 - [Bug 444: a buffered create could leave its directory's times unchanged](bugs/444-create-leaves-directory-times.md)
 - [Bug 445: another mount can overwrite a running program](bugs/445-running-program-is-overwritten.md)
+- [Bug 450: other users pay for ACLs](bugs/450-other-users-pay-for-acls.md)
 - [447: a failed rename or removal named another error than Linux does](bugs/447-error-order.md)
 - [Bug 501: a confirmed backup at one site](bugs/501-backup-at-one-site.md)
 - [Bug 502: a copy is lost in a rename](bugs/502-copy-lost-in-rename.md)

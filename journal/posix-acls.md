@@ -48,6 +48,16 @@ round trip without a lease, and a second way to fail in a cut, which the guards 
 
 The other user's load took 1.38 to 1.48 s before and 1.61 s after. **That misses the aim of 1%.** A benchmark that runs as the files' owner shows none of it.
 
+A warm scene load of `usd_show.py` at scale 0.5, on the same cores with `GOMAXPROCS=4`. The three runs of each row followed each other, and the machine's other load varied, so only the counts are exact.
+
+| Caller | FUSE requests | Seconds |
+|---|---|---|
+| The owner of all files | 39,483 to 39,792 | 2.03, 1.89, 1.54 |
+| Another user | 82,393 to 82,943 | 2.46, 2.48, 2.53 |
+| Another user, root without group bits | 42,242 to 42,469 | 1.17, 1.26, 1.30 |
+
+ACLs are on by default all the same, because the alternative refuses a user whom `getfacl` shows as admitted.
+
 I expected one request per file. The other two are for the mount's root: the kernel creates that inode before `FUSE_INIT`, and so marks its ACL as not cacheable.
 In the source of 6.12, the first invalidation overwrites that mark. On 7.3 nothing does, not even a `setfacl` on the root.
 
@@ -56,8 +66,13 @@ In the source of 6.12, the first invalidation overwrites that mark. On 7.3 nothi
 | No `FUSE_POSIX_ACL` | No cost, but the kernel refuses what only an ACL grants. It is `-o noacl`. |
 | The same, and a wider mode in the replies to permission checks | Rejected: the kernel stores one mode for all callers, so `access` would be wrong and a concurrent `stat` would cause false refusals. |
 | Report the root without group bits | Rejected: `stat` would be wrong. An administrator can really remove them. |
-| Look the real root up below a synthetic one, and bind it to the mount point | Not built. It would remove the requests for the root, but needs root, and changes how a mount is attached, replaced and found. It is the next step. |
+| Look the real root up below a synthetic one, and bind it to the mount point | Not built. It would remove the requests for the root, but needs root, and changes how a mount is attached, replaced and found: its root in `/proc/self/mountinfo` is then no longer `/`. |
+| Let the threads that fetch attributes ahead fetch the ACL too | Not built. It would hide most of the remaining 7%, but none of the requests for the root. |
+
+A create takes the default ACL, like the set-group-ID bit, when its leader plans it. One that is concurrent with a change of that ACL can inherit the old one and appear after the change.
 
 ## Checks
+
+The seeded simulation makes half of its changes of a mode through an ACL, so its checks of leases and pins cover both.
 
 `TestACLCallsMatchALocalDisk` passed its first 60 seeds unchanged. The profile `access` of `bench promises` makes each user's open a read of a register, so the existing checker finds a stale permission.
