@@ -78,6 +78,9 @@ check_mutant relay-reset RelayStops 'stale or wrong read' \
 check_mutant pin-revocation RandomRuns 'stale pin' \
   protocol/state/conflict.go '(changesPermissions || operation.GetChangeLink() != nil)' 'changesPermissions'
 
+check_mutant pin-revocation-for-acl RandomRuns 'stale pin' \
+  protocol/state/conflict.go 'return isACLChange(operation) || attributes' 'return attributes'
+
 check_mutant pin-lease-recall PinLeaseEnds 'stale or wrong read' \
   protocol/shard/pins.go 'defer pins.grantor.endPinLeases(revoke.Directory)()' ''
 
