@@ -4,7 +4,6 @@
 The kernel asks for the ACL of each inode with group permissions. With --control, the files and the root have none.
 """
 import json
-import os
 import re
 import urllib.request
 
