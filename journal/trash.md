@@ -48,3 +48,7 @@ The first version discarded on each node that could not store a put. It failed i
   selects, waits 50 ms for the hints of other nodes' discards, audits those, and discards only if it still lacks the space.
 - A file that was replaced by a rename holds its extents for 2 to 25 s. Discarding its entry freed nothing, so the loop emptied the trash and gave `ENOSPC` all the same.
   The selection now stops at such an entry, and the put waits for it.
+
+A review found a third fault with small files, whose entries are rows in the shards' databases. A discard of at most 1,024 entries per shard every 10 s can be slower than
+the writers, and the rows take seconds to leave the disk. The discard in advance now runs each second until it has covered the lack, and counts what it has
+discarded as free for 10 s. A shard without space waits for up to 30 s before `ENOSPC`. 1.2 GB of versions of 60 KiB then passed through disks of 600 MiB without an error, and 2,600 of them remained.

@@ -71,12 +71,13 @@ func TestTrash(t *testing.T) {
 	cluster.RequireCleanAudit("tokyo-1")
 
 	local, remote := cluster.GetPath("vancouver-1", "cut"), cluster.GetPath("tokyo-1", "cut")
-	requireScript(t, filepath.Dir(remote), `mkdir cut; "$0" hold cut --at tokyo; echo old >cut/file; rm cut/file`)
-	entry := listTrash(t, local)[0]
+	requireScript(t, filepath.Dir(remote), `mkdir cut; "$0" hold cut --at tokyo; mkdir cut/tree; echo old | tee cut/file cut/tree/file; rm -r cut/file cut/tree`)
+	entries := listTrash(t, local)
 	cluster.RunSimCommand("partition", "vancouver", "tokyo")
 	expectScriptFailure(t, remote, 0, `"$0" trash list .`, `"./file"`)
 	expectScriptFailure(t, remote, 0, `"$0" trash restore file`, "vancouver")
-	requireScript(t, remote, `"$0" trash restore file --entry `+entry.ID+`; test "$(cat file)" = old`)
+	requireScript(t, remote, `"$0" trash restore file --entry `+entries[0].ID+`; test "$(cat file)" = old`)
+	expectScriptFailure(t, remote, 0, `"$0" trash restore tree --entry `+entries[2].ID, "2 names are restored")
 }
 
 func checkTrashOfFiles(t *testing.T, local, remote string) {
@@ -128,8 +129,11 @@ func checkTrashSelection(t *testing.T, local, _ string) {
 	requireScript(t, local, `mkdir -p tree/sub; touch tree/sub/journal tree/sub/data tree/other; rm tree/sub/journal; rm -r tree; "$0" trash restore tree
 test "$(find tree -type f | sort | xargs)" = "tree/other tree/sub/data"
 rm tree/sub/data; rm -r tree/sub tree/other; echo new >tree/other; "$0" trash restore tree --since 1h
-test "$(find tree -type f | sort | xargs)" = "tree/other tree/sub/data"; test "$(cat tree/other)" = new; mv tree renamed`)
+test "$(find tree -type f | sort | xargs)" = "tree/other tree/sub/data tree/sub/journal"; test "$(cat tree/other)" = new; mv tree renamed`)
 	expectTrash(t, local+"/renamed", "sub/data removed 0", "sub removed 0", "other removed 0")
+	// This is the state after an interrupted restore.
+	requireScript(t, local, `mkdir -p partial/a/b; echo old >partial/a/b/file; touch partial/top; rm -r partial; mkdir -p partial/a
+"$0" trash restore partial --since 1h; test "$(cat partial/a/b/file partial/top)" = old`)
 }
 
 func checkTrashRights(t *testing.T, local, _ string) {

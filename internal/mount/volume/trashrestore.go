@@ -76,8 +76,8 @@ type restoredName struct {
 	// path is for errors. mayExist skips a name that exists or that the caller may not create.
 	path     string
 	mayExist bool
-	// created is set by the restore.
-	created uint64
+	// The restore sets created or, if it has found a directory with the name of a directory, merged.
+	created, merged uint64
 }
 
 // RestoreTrash brings back a trash entry that caller could have read, and for a directory its tree. It replaces nothing.
@@ -91,9 +91,9 @@ func (volume *Volume) RestoreTrash(ctx context.Context, caller *pb.Credentials, 
 		trashSearch: search, request: request, minTimeNs: clock.GetWallTime().Add(-request.Since).UnixNano(),
 		children: map[uint64]map[string]*pb.TrashEntry{}, files: map[[2]uint64]func() (uint64, error){},
 	}
-	var names []*restoredName
+	var names, laterNames []*restoredName
 	if request.Target.Directory == 0 {
-		names, err = restorer.planMissingNames(ctx)
+		names, laterNames, err = restorer.planMissingNames(ctx)
 	} else {
 		names, err = restorer.planEntry(ctx)
 	}
@@ -102,7 +102,12 @@ func (volume *Volume) RestoreTrash(ctx context.Context, caller *pb.Credentials, 
 	}
 	restorer.writer = volume.newCommandVolume()
 	defer restorer.writer.Close(volume.background) //nolint:errcheck // It has buffered nothing.
-	err = restorer.restoreLevels(ctx, names)
+	if err = restorer.restoreLevels(ctx, names); err == nil {
+		err = restorer.restoreLevels(ctx, laterNames)
+	}
+	if err == nil && restorer.refusal != nil && len(restorer.children) > 0 {
+		err = fmt.Errorf("a part of the tree may be where no answer comes from: %w", restorer.refusal)
+	}
 	return restorer.result, err
 }
 
@@ -135,21 +140,35 @@ func (restorer *trashRestorer) planEntry(ctx context.Context) ([]*restoredName, 
 	return []*restoredName{{entry: entry, Name: request.Target, path: request.Target.Name}}, err
 }
 
-// planMissingNames selects the entries of the live directories from request.Source on, and loads their trees.
-func (restorer *trashRestorer) planMissingNames(ctx context.Context) (names []*restoredName, err error) {
+// planMissingNames selects the entries of the live directories from request.Source on, and loads their trees. laterNames
+// has those of the directory that last had that path before, which are older.
+func (restorer *trashRestorer) planMissingNames(ctx context.Context) (names, laterNames []*restoredName, err error) {
 	source := restorer.request.Source
-	directories, err := restorer.listLiveDirectories(ctx, source.Directories[len(source.Names)])
+	top := source.Directories[len(source.Names)]
+	directories, err := restorer.listLiveDirectories(ctx, top)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	maps.DeleteFunc(directories, func(_ uint64, directory trashDirectory) bool { return !directory.isListable })
-	if err := restorer.loadChildren(ctx, slices.Collect(maps.Keys(directories))); err != nil {
-		return nil, err
+	earlier, err := restorer.findEntries(ctx, source)
+	if err != nil {
+		return nil, nil, err
+	}
+	loaded, earlierTop := slices.Collect(maps.Keys(directories)), uint64(0)
+	if count := len(earlier); count > 0 && fragment.IsDirectory(earlier[count-1].Inode.Id) && restorer.couldRead(earlier[count-1]) {
+		earlierTop = earlier[count-1].Inode.Id
+		loaded = append(loaded, earlierTop)
+	}
+	if err := restorer.loadChildren(ctx, loaded); err != nil {
+		return nil, nil, err
+	}
+	if restorer.refusal != nil {
+		return nil, nil, fmt.Errorf("the newest entry of a name may be where no answer comes from: %w", restorer.refusal)
 	}
 	for id, directory := range directories {
 		names = append(names, restorer.listChildren(id, id, directory.path, true)...)
 	}
-	return names, nil
+	return names, restorer.listChildren(earlierTop, top, "", true), nil
 }
 
 // loadChildren sets children for directories and for the selected directories below them.
@@ -158,9 +177,6 @@ func (restorer *trashRestorer) loadChildren(ctx context.Context, directories []u
 		entries, err := restorer.listEntries(ctx, directories, "")
 		if err != nil {
 			return err
-		}
-		if restorer.refusal != nil {
-			return fmt.Errorf("a part of the tree may be where no answer comes from: %w", restorer.refusal)
 		}
 		for _, id := range directories {
 			restorer.children[id] = map[string]*pb.TrashEntry{}
@@ -217,10 +233,12 @@ func (restorer *trashRestorer) restoreLevels(ctx context.Context, names []*resto
 	}
 	err := visitRestoredNames(ctx, names, restorer.restoreName)
 	var children []*restoredName
-	directories := slices.DeleteFunc(names, func(name *restoredName) bool { return !fragment.IsDirectory(name.created) })
-	for _, directory := range directories {
-		children = append(children, restorer.listChildren(directory.entry.Inode.Id, directory.created, directory.path, false)...)
+	for _, name := range names {
+		if directory := cmp.Or(name.merged, name.created); fragment.IsDirectory(directory) {
+			children = append(children, restorer.listChildren(name.entry.Inode.Id, directory, name.path, name.merged != 0)...)
+		}
 	}
+	directories := slices.DeleteFunc(names, func(name *restoredName) bool { return !fragment.IsDirectory(name.created) })
 	if err == nil {
 		err = restorer.restoreLevels(ctx, children)
 	}
@@ -246,7 +264,12 @@ func visitRestoredNames(ctx context.Context, names []*restoredName, visit func(c
 
 func (restorer *trashRestorer) restoreName(ctx context.Context, name *restoredName) (err error) {
 	if name.mayExist {
-		if existing, err := restorer.writer.Lookup(ctx, name.Directory, name.Name.Name); err != nil || existing.Attributes.ID != 0 {
+		existing, err := restorer.writer.Lookup(ctx, name.Directory, name.Name.Name)
+		inode := existing.Attributes
+		if fragment.IsDirectory(inode.ID) && !inode.IsSealed && permission.IsGranted(restorer.caller, permission.Search, inode.GetPermissions()) {
+			name.merged = inode.ID
+		}
+		if err != nil || inode.ID != 0 {
 			return err
 		}
 	}

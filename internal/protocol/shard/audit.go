@@ -114,7 +114,9 @@ func (auditor *extentAuditor) serveAuditRequest(request *pb.Message) *pb.Reply {
 	auditor.waitForLeaderLease()
 	claims := request.GetAuditExtents().GetClaims()
 	verdicts := listVerdicts(reply, request.Fragment, claims)
-	if auditor.trash.keepLocalExtents(claims, verdicts); request.From.Node == 0 { // Another shard asks about its references.
+	auditor.trash.keepLocalExtents(claims, verdicts)
+	if request.From.Node == 0 { // Another shard asks about its references.
+		auditor.keepCapturedExtents(claims, verdicts)
 		return &pb.Reply{Verdicts: verdicts}
 	}
 	var references []*pb.Reference

@@ -48,8 +48,11 @@ func (copies *copyManager) serveAddReferences(request *pb.Message, add *pb.AddRe
 		copies.startPendingCopies()
 		return new(pb.Reply)
 	}
-	claims := makeReferenceClaims(references)
-	failure := copies.stager.stageClaims(claims, pb.Class_CLASS_MIGRATION)
+	claims, class := makeReferenceClaims(references), pb.Class_CLASS_MIGRATION
+	if len(references) > 0 && references[0].Fence != 0 && countReferencedBytes(references) <= fragment.MaxExtentLength {
+		class = pb.Class_CLASS_DEMAND // A writer waits for these. A longer copy must not delay the reads of others.
+	}
+	failure := copies.stager.stageClaims(claims, class)
 	// A remote mount's site needs the packs that it wrote only until this one has them.
 	copies.suggestAudits(slices.DeleteFunc(slices.Clone(claims), func(claim *pb.ExtentClaim) bool {
 		return claim.Extent.Site == copies.config.Site || !fragment.IsSealed(claim.File)

@@ -31,6 +31,9 @@ type mutationServer struct {
 	compactor     *compactor
 	placer        *placer
 
+	// fullSince is when waitForFreeSpace began to find no space, or 0.
+	fullSince clock.Instant
+
 	mutationLocks   task.MutexMap[mutationKey]
 	targetNameLocks task.MutexMap[linkKey]
 }
@@ -132,7 +135,7 @@ func (server *mutationServer) executeMutation(run *execution, mutation *pb.Mutat
 	if earlier := server.view.FindOutcome(run.operations[0].Fragment, run.origin); earlier != nil {
 		return earlier, nil
 	}
-	if consumesSpace(mutation) && !server.env.HasFreeSpace() {
+	if consumesSpace(mutation) && !server.waitForFreeSpace() {
 		return server.recordFailure(run, makeErrno(syscall.ENOSPC))
 	}
 	finishLockRequest, failure := server.locks.delegator.prepareMutation(run)

@@ -16,6 +16,7 @@ const (
 	trashExpiryInterval = 2 * time.Second
 	// An orphan that outlasts maxOrphanDeletionTime is open, or waits for a silent mount or site.
 	maxOrphanDeletionTime = fragment.OrphanTimeout + 2*orphanScanInterval + referenceQueryInterval
+	maxTrashDiscardTime   = 30 * time.Second
 	// These bound one reply, and so the time for which other requests wait.
 	maxListedTrashDirectories = 1024
 	maxListedTrashBytes       = 128 << 10
@@ -42,6 +43,23 @@ func (term *termContext) getTrashRetentionNs() int64 {
 		return 0
 	}
 	return int64(term.config.GetTrashRetention())
+}
+
+// waitForFreeSpace reports whether the shard has space for rows. With a trash, it waits during the first maxTrashDiscardTime
+// without any, in which the full nodes have the site's oldest entries discarded and their databases free those.
+func (server *mutationServer) waitForFreeSpace() bool {
+	for !server.env.HasFreeSpace() {
+		now := server.env.Now()
+		if server.fullSince == 0 {
+			server.fullSince = now
+		}
+		if server.getTrashRetentionNs() == 0 || now.Sub(server.fullSince) >= maxTrashDiscardTime {
+			return false
+		}
+		server.scheduler.Sleep(livenessPollInterval)
+	}
+	server.fullSince = 0
+	return true
 }
 
 func (trash *trashManager) serveTrashRequest(message *pb.Message, request *pb.TrashRequest) *pb.Reply {

@@ -48,8 +48,9 @@ type TrashSelection struct {
 // trashState lets one discard run at a time, so that concurrent puts do not each discard for the same lack of space.
 type trashState struct {
 	mutex sync.Mutex
-	// emptyUntil and nextAdvanceDiscard are guarded by mutex.
-	emptyUntil, nextAdvanceDiscard clock.Instant
+	// The rest is guarded by mutex. Until creditEnd, creditBytes have been discarded in advance without freeing space at once.
+	emptyUntil, creditEnd clock.Instant
+	creditBytes           int64
 }
 
 func (service *Service) mayHaveTrash() bool {
@@ -122,17 +123,26 @@ func (service *Service) freeTrash(ctx context.Context, getMissingBytes func() in
 	return selection
 }
 
-// discardTrashInAdvance keeps trashHeadroomPercent of the capacity available. It pauses for Intervals.AuditDelay after
-// each attempt, because the database frees the rows of small files late.
+// discardTrashInAdvance keeps trashHeadroomPercent of the capacity available. The database frees the rows of small files late,
+// so what it has discarded counts as available for up to Intervals.AuditDelay.
 func (service *Service) discardTrashInAdvance(ctx context.Context) error {
 	if !service.mayHaveTrash() || service.getMissingBytes(trashHeadroomPercent) <= 0 {
 		return nil
 	}
-	service.trash.mutex.Lock()
-	defer service.trash.mutex.Unlock()
-	if clock.Now() >= service.trash.nextAdvanceDiscard {
-		service.trash.nextAdvanceDiscard = clock.Now().Add(service.config.Intervals.AuditDelay)
-		service.freeTrash(ctx, func() int64 { return service.getMissingBytes(trashHeadroomPercent) })
+	trash := &service.trash
+	trash.mutex.Lock()
+	defer trash.mutex.Unlock()
+	if now := clock.Now(); now >= trash.creditEnd {
+		trash.creditBytes, trash.creditEnd = 0, now.Add(service.config.Intervals.AuditDelay)
+	}
+	getMissingBytes := func() int64 { return service.getMissingBytes(trashHeadroomPercent) - trash.creditBytes }
+	for missingBytes := getMissingBytes(); missingBytes > 0 && ctx.Err() == nil; missingBytes = getMissingBytes() {
+		selection := service.freeTrash(ctx, getMissingBytes)
+		if selection.ByteCount == 0 {
+			break
+		}
+		freedBytes := max(0, missingBytes-getMissingBytes())
+		trash.creditBytes += max(0, int64(selection.ByteCount)-freedBytes)
 	}
 	return nil
 }
