@@ -68,6 +68,8 @@ func newRootCommand() *cobra.Command {
 		newUnsealCommand(),
 		newRestoreCommand(),
 		newTrashCommand(),
+		newUsageCommand(),
+		newQuotaCommand(),
 		newGenerationCommand(),
 		newSiteCommand(),
 		newStatusCommand(),

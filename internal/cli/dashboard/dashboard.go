@@ -153,5 +153,21 @@ func (dashboard *Dashboard) countTree(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return control.Count.Invoke(request.Context(), path, struct{}{}, nil)
+	count, err := control.Count.Invoke(request.Context(), path, struct{}{}, nil)
+	if err != nil {
+		return nil, err
+	}
+	row := struct {
+		control.TreeCount
+		Usage *control.TreeUsage `json:"usage,omitempty"`
+	}{TreeCount: count}
+	// A row with a failure shows that, and the totals would only wait for the same site.
+	if count.IsSealed || count.RefusalCount > 0 || count.Error != "" {
+		return row, nil
+	}
+	usage, err := control.GetUsage.Invoke(request.Context(), path, struct{}{}, nil)
+	if err == nil {
+		row.Usage = &usage
+	}
+	return row, nil
 }

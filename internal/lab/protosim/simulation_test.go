@@ -58,6 +58,9 @@ type simulation struct {
 	// partitionTime, if not 0, is the start of the only cut, during which refusalLimit applies.
 	partitionTime time.Duration
 
+	// keepsTotals gives each leader a state.Usage.
+	keepsTotals bool
+
 	lastTick    uint64
 	hash        uint64
 	traceOutput io.Writer

@@ -125,6 +125,7 @@ func (node *node) setIsolated(isIsolated bool) {
 
 // replica is the core.Application of one shard on one process.
 type replica struct {
+	usage *state.Usage
 	*raftsim.Executor
 	node      *node
 	group     *group
@@ -156,6 +157,9 @@ func (replica *replica) Apply(store kv.Store, index uint64, command []byte) any 
 		group.publishCommands(index)
 	}
 	group.site.sim.formats.lastNode = replica.node
+	if replica.usage != nil {
+		store = replica.usage.WrapStore(store)
+	}
 	result := state.ApplyInProgram(replica.node.formats.GetLatest(), group.site.number, group.shard, store, index, command)
 	replica.node.checkProgram(state.NewView(store).GetFormat())
 	replica.leaseEnds.RecordResult(result.(*state.Result), replica.node.Now())
@@ -182,6 +186,10 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 	config.Paging, config.Formats, sim.formats.lastNode = sim.paging, replica.node.formats, replica.node
 	config.GetTrashRetention = func() time.Duration { return sim.trash.retention }
 	config.FencedMounts = replica.node.fencedMounts
+	if sim.keepsTotals {
+		replica.usage = countRows((&environment{replica: replica}).GetReader())
+		config.DirectTotals = &replica.usage.Direct
+	}
 	config.RelayPolicy, config.SelectRelayNode = sim.relayPolicy, replica.selectRelayNode
 	config.RemovedSites, config.Sites = sim.getRemovedSiteMask(), fragment.ListSites(sim.getLostSiteMask()&^sim.getRemovedSiteMask())
 	for _, site := range sim.sites {

@@ -94,6 +94,8 @@ func RegisterPlacement(ctx context.Context, server *Server, mounted *volume.Volu
 	Register(server, Count, methods.countTree)
 	Register(server, Move, methods.moveTree)
 	Register(server, Hold, methods.holdTree)
+	Register(server, GetUsage, methods.getUsage)
+	Register(server, SetQuota, methods.setQuota)
 	Register(server, changeTree, methods.changeTree)
 	Register(server, Prefetch, methods.prefetchTree)
 	Register(server, Seal, methods.sealTree)

@@ -31,6 +31,7 @@ type Leader struct {
 	children      *childFinder
 	pins          *pinHolder
 	pinGrantor    *pinGrantor
+	totals        *totalsKeeper
 	drafts        *draftWatcher
 	executor      *executor
 	prefetch      *prefetchServer
@@ -109,13 +110,14 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 	handoffs := newHandoffManager(term, copier, resolver, table, cache, moves, peers, rpc, locator, grantor, fencer, pins, orphans, compactor, backoff)
 	placer := newPlacer(term, demand, writes, moves, peers, resolver, children, pins, backoff, gatherer, handoffs)
 	mutations := newMutationServer(term, stagingCounts, peers, rpc, resolver, registry, writers, sharing, grantor, locks, pinGrantor, executor, orphans, stager, compactor, placer)
+	mutations.totals = newTotalsKeeper(term, peers, rpc, pins)
 	inspector := newInspector(term, rpc, resolver, locks, executor, placer)
 	recovery := newSiteRecovery(term, cache, peers, locator, resolver, registry, executor, gatherer, copies)
 	refusals := newRefusalChecker(term, requests, peers, rpc)
 	heartbeats := newHeartbeatManager(term, table, peers, rpc, pointerRepair, registry, grantor, siteCache, handoffs, placer, recovery, refusals)
 	return &Leader{
 		termContext: term, table: table, moves: moves, requests: requests, peers: peers, rpc: rpc, locator: locator,
-		pointerRepair: pointerRepair, resolver: resolver, coordinator: coordinator, registry: registry, grantor: grantor,
+		totals: mutations.totals, pointerRepair: pointerRepair, resolver: resolver, coordinator: coordinator, registry: registry, grantor: grantor,
 		children: children, pins: pins, pinGrantor: pinGrantor, drafts: drafts, executor: executor, prefetch: prefetch,
 		siteCache: siteCache, reads: reads, stager: stager, compactor: compactor, auditor: auditor, copies: copies, sealer: sealer,
 		collector: collector, trash: trash, handoffs: handoffs, placer: placer, mutations: mutations, inspector: inspector, recovery: recovery,

@@ -110,6 +110,8 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 			return &pb.Reply{Grants: leader.inspector.inspectFragments(request, nil)}
 		}
 		return leader.locator.serveRouted(request, leader.inspector.serveOwnedInspect, leader.pins.serveRemoteInspect)
+	case *pb.Message_Totals:
+		return leader.totals.serveTotalsRequest(request.From, body.Totals)
 	case *pb.Message_CheckLoans:
 		return leader.loans.serveCheckLoans(request.From.Site, body.CheckLoans)
 	case *pb.Message_Move:

@@ -10,6 +10,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/relay"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -78,6 +79,8 @@ type Config struct {
 	GetSiteSilence func(site uint32) time.Duration
 	// ReportRollback reports that site has seen a state that this shard has lost. The site must stop serving.
 	ReportRollback func(site uint32)
+	// DirectTotals is that of the replica. If it is nil, the leader has no totals and enforces no quota.
+	DirectTotals *state.DirectTotals
 	// LeaseEnds and LoggedOutages are those of the replica, after all entries of earlier terms.
 	LeaseEnds     LeaseEnds
 	LoggedOutages LoggedOutages
@@ -133,6 +136,7 @@ func NewLeader(config Config, env Environment) *Leader {
 	if config.FencedMounts == nil {
 		config.FencedMounts = NewFencedMounts(func(uint64) MountLink { return LinkUnread })
 	}
+	config.DirectTotals = cmp.Or(config.DirectTotals, new(state.DirectTotals))
 	leader := newLeader(config, env)
 	leader.recordActiveFormat(leader.view.GetFormat())
 	leader.registry.loadHolders()
@@ -175,6 +179,7 @@ func (leader *Leader) GetRenewer() *lease.Renewer { return leader.table.GetRenew
 func (leader *Leader) Stop() {
 	leader.isStopped = true
 	leader.siteCache.reportCacheUsage(0)
+	leader.config.DirectTotals.StopWatching()
 	leader.scheduler.Stop()
 }
 
@@ -210,6 +215,7 @@ func (leader *Leader) runMaintenance() {
 		leader.heartbeats.sendHeartbeats()
 		leader.grantor.expireSessions()
 		leader.lister.dropListings()
+		leader.totals.startPeriodicWork()
 		leader.siteCache.enforceCacheBudget()
 		transactionLock.TryGo(leader.scheduler, leader.coordinator.recoverTransactions)
 		leader.pins.startRequestedPins()

@@ -15,6 +15,7 @@ import (
 // mutationServer plans and answers the mounts' mutations of owned fragments.
 type mutationServer struct {
 	*termContext
+	totals        *totalsKeeper
 	stagingCounts extentCounts
 	peers         *peerSet
 	rpc           *rpcClient
@@ -137,6 +138,9 @@ func (server *mutationServer) executeMutation(run *execution, mutation *pb.Mutat
 	}
 	if consumesSpace(mutation) && !server.waitForFreeSpace() {
 		return server.recordFailure(run, makeErrno(syscall.ENOSPC))
+	}
+	if server.totals.exceedsQuota(run.operations[0].Fragment, mutation) {
+		return server.recordFailure(run, makeErrno(syscall.EDQUOT))
 	}
 	finishLockRequest, failure := server.locks.delegator.prepareMutation(run)
 	defer finishLockRequest()

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"syscall"
 
@@ -236,6 +237,9 @@ func checkUpdate(operation *pb.Operation) syscall.Errno {
 		isValid = kind.SetHold.GetSite() <= fragment.MaxSite
 	case *pb.Operation_SetProtection:
 		isValid = kind.SetProtection != nil && state.IsValidProtection(operation.Fragment, kind.SetProtection.Protection)
+	case *pb.Operation_SetQuota:
+		isValid = fragment.IsDirectory(operation.Fragment) && !fragment.IsSealed(operation.Fragment) &&
+			max(kind.SetQuota.GetByteLimit(), kind.SetQuota.GetFileLimit()) <= math.MaxInt64
 	case *pb.Operation_SetCopies:
 		isValid = kind.SetCopies.GetCompleteSites()|kind.SetCopies.GetSalvagedSites() == 0
 	default:

@@ -164,6 +164,11 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 		inode.HoldSite = kind.SetHold.Site
 	case *pb.Operation_SetProtection:
 		return edit.setProtection(inode.Inode, kind.SetProtection)
+	case *pb.Operation_SetQuota:
+		inode.Quota = kind.SetQuota
+		if kind.SetQuota.GetByteLimit() == 0 && kind.SetQuota.GetFileLimit() == 0 {
+			inode.Quota = nil
+		}
 	case *pb.Operation_FenceMount:
 		edit.fenceMount(inode.Inode, kind.FenceMount.Mount)
 	case *pb.Operation_SetPin:

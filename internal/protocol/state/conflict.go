@@ -68,7 +68,7 @@ func IsLeased(operation *pb.Operation) bool {
 // RevokesPins reports whether operation changes state that path pins cover.
 func RevokesPins(operation *pb.Operation) bool {
 	changesPermissions := setsPermissions(operation) || operation.GetDetachSites() != 0 // A restored directory may differ from its pins.
-	return fragment.IsDirectory(operation.Fragment) && (changesPermissions || operation.GetChangeLink() != nil)
+	return fragment.IsDirectory(operation.Fragment) && (changesPermissions || operation.GetChangeLink() != nil || operation.GetSetQuota() != nil)
 }
 
 func setsPermissions(operation *pb.Operation) bool {

@@ -43,6 +43,10 @@ func CheckPermission(caller *pb.Credentials, inode *pb.Inode, operation *pb.Oper
 		return checkOwnerOrWriter(caller, inode)
 	case *pb.Operation_SetProtection:
 		return checkProtectionChange(caller, inode)
+	case *pb.Operation_SetQuota:
+		if caller.IsSquashed || caller.Uid != 0 {
+			return syscall.EPERM
+		}
 	case *pb.Operation_SetCopies:
 		return checkUnseal(caller, inode)
 	case *pb.Operation_CreateInode:

@@ -7,7 +7,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-func getWriteOffset(inode *pb.Inode, write *pb.WriteThrough) uint64 {
+// GetWriteOffset returns where write puts its bytes in inode.
+func GetWriteOffset(inode *pb.Inode, write *pb.WriteThrough) uint64 {
 	if write.Offset == nil {
 		return inode.Size
 	}
@@ -16,12 +17,12 @@ func getWriteOffset(inode *pb.Inode, write *pb.WriteThrough) uint64 {
 
 // FitsInline reports whether the data of write can become inline content of inode, which slices would overlay.
 func FitsInline(inode *pb.Inode, write *pb.WriteThrough) bool {
-	return len(inode.Slices) == 0 && inode.OmittedSliceCount == 0 && getWriteOffset(inode, write)+uint64(len(write.Data)) <= fragment.MaxInlineLength
+	return len(inode.Slices) == 0 && inode.OmittedSliceCount == 0 && GetWriteOffset(inode, write)+uint64(len(write.Data)) <= fragment.MaxInlineLength
 }
 
 // writeThrough fails with EBUSY if the file has changed since the leader chose between data and an extent.
 func (edit *change) writeThrough(inode *pb.Inode, write *pb.WriteThrough) error {
-	offset, extent := getWriteOffset(inode, write), write.Extent
+	offset, extent := GetWriteOffset(inode, write), write.Extent
 	content := &pb.ContentChange{
 		Size: max(inode.Size, offset+uint64(len(write.Data))+uint64(extent.GetLength())), MtimeNs: edit.getChangeTime(inode),
 	}

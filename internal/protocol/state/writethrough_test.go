@@ -29,7 +29,7 @@ func TestWriteThroughChangesInlineContentOnce(t *testing.T) {
 		var expected []byte
 		for sequence := range rapid.Uint64Range(1, 10).Draw(t, "count") {
 			write := &pb.WriteThrough{Data: rapid.SliceOfN(rapid.Byte(), 1, 8).Draw(t, "data"), Offset: rapid.Ptr(rapid.Uint64Range(0, 30), true).Draw(t, "offset")}
-			offset := getWriteOffset(&pb.Inode{Size: uint64(len(expected))}, write)
+			offset := GetWriteOffset(&pb.Inode{Size: uint64(len(expected))}, write)
 			expected = append(expected, make([]byte, max(0, int(offset)+len(write.Data)-len(expected)))...)
 			copy(expected[offset:], write.Data)
 			for range 2 {

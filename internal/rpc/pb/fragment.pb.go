@@ -141,7 +141,9 @@ type Inode struct {
 	// extents for them, so the file outlasts them.
 	ForeignTrash []*TrashKey `protobuf:"bytes,250,rep,name=foreign_trash,json=foreignTrash,proto3" json:"foreign_trash,omitempty"`
 	// is_linkable marks a file that was created without a name, and may get its first.
-	IsLinkable    bool `protobuf:"varint,251,opt,name=is_linkable,json=isLinkable,proto3" json:"is_linkable,omitempty"`
+	IsLinkable bool `protobuf:"varint,251,opt,name=is_linkable,json=isLinkable,proto3" json:"is_linkable,omitempty"`
+	// quota limits the tree below a directory. Path pins cover it.
+	Quota         *Quota `protobuf:"bytes,280,opt,name=quota,proto3" json:"quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,13 @@ func (x *Inode) GetIsLinkable() bool {
 		return x.IsLinkable
 	}
 	return false
+}
+
+func (x *Inode) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
 }
 
 // TrashKey identifies a TrashEntry within a shard number. A site's numbers start at 1, and increase with each entry.
@@ -1712,6 +1721,7 @@ type Operation struct {
 	//	*Operation_CommitWrite
 	//	*Operation_SetLock
 	//	*Operation_SetHold
+	//	*Operation_SetQuota
 	//	*Operation_SetCopies
 	//	*Operation_SetProtection
 	//	*Operation_WriteThrough
@@ -1841,6 +1851,15 @@ func (x *Operation) GetSetHold() *SetHold {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetHold); ok {
 			return x.SetHold
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSetQuota() *Quota {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetQuota); ok {
+			return x.SetQuota
 		}
 	}
 	return nil
@@ -2088,6 +2107,11 @@ type Operation_SetHold struct {
 	SetHold *SetHold `protobuf:"bytes,7,opt,name=set_hold,json=setHold,proto3,oneof"`
 }
 
+type Operation_SetQuota struct {
+	// set_quota without limits removes the quota.
+	SetQuota *Quota `protobuf:"bytes,280,opt,name=set_quota,json=setQuota,proto3,oneof"`
+}
+
 type Operation_SetCopies struct {
 	SetCopies *SetCopies `protobuf:"bytes,50,opt,name=set_copies,json=setCopies,proto3,oneof"`
 }
@@ -2178,6 +2202,8 @@ func (*Operation_CommitWrite) isOperation_Kind() {}
 func (*Operation_SetLock) isOperation_Kind() {}
 
 func (*Operation_SetHold) isOperation_Kind() {}
+
+func (*Operation_SetQuota) isOperation_Kind() {}
 
 func (*Operation_SetCopies) isOperation_Kind() {}
 
@@ -2861,6 +2887,60 @@ func (x *ContentChange) GetHoles() []*Slice {
 	return nil
 }
 
+// Quota has 0 for no limit.
+type Quota struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ByteLimit uint64                 `protobuf:"varint,1,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
+	// file_limit includes directories.
+	FileLimit     uint64 `protobuf:"varint,2,opt,name=file_limit,json=fileLimit,proto3" json:"file_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_fragment_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Quota) GetByteLimit() uint64 {
+	if x != nil {
+		return x.ByteLimit
+	}
+	return 0
+}
+
+func (x *Quota) GetFileLimit() uint64 {
+	if x != nil {
+		return x.FileLimit
+	}
+	return 0
+}
+
 type SetHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -2870,7 +2950,7 @@ type SetHold struct {
 
 func (x *SetHold) Reset() {
 	*x = SetHold{}
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2962,7 @@ func (x *SetHold) String() string {
 func (*SetHold) ProtoMessage() {}
 
 func (x *SetHold) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2975,7 @@ func (x *SetHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHold.ProtoReflect.Descriptor instead.
 func (*SetHold) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{27}
+	return file_fragment_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetHold) GetSite() uint32 {
@@ -2919,7 +2999,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3011,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3024,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{28}
+	return file_fragment_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateInode) GetInode() *Inode {
@@ -2993,7 +3073,7 @@ type SetEntry struct {
 
 func (x *SetEntry) Reset() {
 	*x = SetEntry{}
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3085,7 @@ func (x *SetEntry) String() string {
 func (*SetEntry) ProtoMessage() {}
 
 func (x *SetEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3098,7 @@ func (x *SetEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEntry.ProtoReflect.Descriptor instead.
 func (*SetEntry) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{29}
+	return file_fragment_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetEntry) GetEntry() *Entry {
@@ -3073,7 +3153,7 @@ type ChangeLink struct {
 
 func (x *ChangeLink) Reset() {
 	*x = ChangeLink{}
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3165,7 @@ func (x *ChangeLink) String() string {
 func (*ChangeLink) ProtoMessage() {}
 
 func (x *ChangeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3178,7 @@ func (x *ChangeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLink.ProtoReflect.Descriptor instead.
 func (*ChangeLink) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{30}
+	return file_fragment_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangeLink) GetRemoved() *ParentLink {
@@ -3148,7 +3228,7 @@ type PublishDraft struct {
 
 func (x *PublishDraft) Reset() {
 	*x = PublishDraft{}
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3240,7 @@ func (x *PublishDraft) String() string {
 func (*PublishDraft) ProtoMessage() {}
 
 func (x *PublishDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3253,7 @@ func (x *PublishDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDraft.ProtoReflect.Descriptor instead.
 func (*PublishDraft) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{31}
+	return file_fragment_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PublishDraft) GetLink() *ParentLink {
@@ -3202,7 +3282,7 @@ type SetCopies struct {
 
 func (x *SetCopies) Reset() {
 	*x = SetCopies{}
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3294,7 @@ func (x *SetCopies) String() string {
 func (*SetCopies) ProtoMessage() {}
 
 func (x *SetCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3307,7 @@ func (x *SetCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCopies.ProtoReflect.Descriptor instead.
 func (*SetCopies) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{32}
+	return file_fragment_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetCopies) GetCopySites() uint32 {
@@ -3260,7 +3340,7 @@ type CheckCreation struct {
 
 func (x *CheckCreation) Reset() {
 	*x = CheckCreation{}
-	mi := &file_fragment_proto_msgTypes[33]
+	mi := &file_fragment_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3352,7 @@ func (x *CheckCreation) String() string {
 func (*CheckCreation) ProtoMessage() {}
 
 func (x *CheckCreation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[33]
+	mi := &file_fragment_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3365,7 @@ func (x *CheckCreation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCreation.ProtoReflect.Descriptor instead.
 func (*CheckCreation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{33}
+	return file_fragment_proto_rawDescGZIP(), []int{34}
 }
 
 // CheckParent fails unless the directory's parent is parent. As an intent, it locks that link.
@@ -3298,7 +3378,7 @@ type CheckParent struct {
 
 func (x *CheckParent) Reset() {
 	*x = CheckParent{}
-	mi := &file_fragment_proto_msgTypes[34]
+	mi := &file_fragment_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3390,7 @@ func (x *CheckParent) String() string {
 func (*CheckParent) ProtoMessage() {}
 
 func (x *CheckParent) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[34]
+	mi := &file_fragment_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3403,7 @@ func (x *CheckParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckParent.ProtoReflect.Descriptor instead.
 func (*CheckParent) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{34}
+	return file_fragment_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CheckParent) GetParent() uint64 {
@@ -3343,7 +3423,7 @@ type FenceMount struct {
 
 func (x *FenceMount) Reset() {
 	*x = FenceMount{}
-	mi := &file_fragment_proto_msgTypes[35]
+	mi := &file_fragment_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3435,7 @@ func (x *FenceMount) String() string {
 func (*FenceMount) ProtoMessage() {}
 
 func (x *FenceMount) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[35]
+	mi := &file_fragment_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3448,7 @@ func (x *FenceMount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceMount.ProtoReflect.Descriptor instead.
 func (*FenceMount) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{35}
+	return file_fragment_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FenceMount) GetMount() uint64 {
@@ -3390,7 +3470,7 @@ type SetPin struct {
 
 func (x *SetPin) Reset() {
 	*x = SetPin{}
-	mi := &file_fragment_proto_msgTypes[36]
+	mi := &file_fragment_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3482,7 @@ func (x *SetPin) String() string {
 func (*SetPin) ProtoMessage() {}
 
 func (x *SetPin) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[36]
+	mi := &file_fragment_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3495,7 @@ func (x *SetPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPin.ProtoReflect.Descriptor instead.
 func (*SetPin) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{36}
+	return file_fragment_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetPin) GetSite() uint32 {
@@ -3451,7 +3531,7 @@ type AdoptExtents struct {
 
 func (x *AdoptExtents) Reset() {
 	*x = AdoptExtents{}
-	mi := &file_fragment_proto_msgTypes[37]
+	mi := &file_fragment_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3543,7 @@ func (x *AdoptExtents) String() string {
 func (*AdoptExtents) ProtoMessage() {}
 
 func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[37]
+	mi := &file_fragment_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +3556,7 @@ func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptExtents.ProtoReflect.Descriptor instead.
 func (*AdoptExtents) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{37}
+	return file_fragment_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AdoptExtents) GetExtents() []*Extent {
@@ -3509,7 +3589,7 @@ type ReplaceSlices struct {
 
 func (x *ReplaceSlices) Reset() {
 	*x = ReplaceSlices{}
-	mi := &file_fragment_proto_msgTypes[38]
+	mi := &file_fragment_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3601,7 @@ func (x *ReplaceSlices) String() string {
 func (*ReplaceSlices) ProtoMessage() {}
 
 func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[38]
+	mi := &file_fragment_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3614,7 @@ func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceSlices.ProtoReflect.Descriptor instead.
 func (*ReplaceSlices) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{38}
+	return file_fragment_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReplaceSlices) GetSources() []*Slice {
@@ -3567,7 +3647,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_fragment_proto_msgTypes[39]
+	mi := &file_fragment_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3659,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[39]
+	mi := &file_fragment_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,14 +3672,14 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{39}
+	return file_fragment_proto_rawDescGZIP(), []int{40}
 }
 
 var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\x93\n" +
+	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\xb9\n" +
 	"\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -3645,7 +3725,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\x1ais_lock_delegation_revoked\x18o \x01(\bR\x17isLockDelegationRevoked\x126\n" +
 	"\rforeign_trash\x18\xfa\x01 \x03(\v2\x10.roamfs.TrashKeyR\fforeignTrash\x12 \n" +
 	"\vis_linkable\x18\xfb\x01 \x01(\bR\n" +
-	"isLinkable\"6\n" +
+	"isLinkable\x12$\n" +
+	"\x05quota\x18\x98\x02 \x01(\v2\r.roamfs.QuotaR\x05quota\"6\n" +
 	"\bTrashKey\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\x95\x04\n" +
@@ -3754,7 +3835,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\x8c\r\n" +
+	"sourceSite\"\xbb\r\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -3762,7 +3843,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\racquire_write\x18\x04 \x01(\v2\x14.roamfs.AcquireWriteH\x00R\facquireWrite\x128\n" +
 	"\fcommit_write\x18\x05 \x01(\v2\x13.roamfs.CommitWriteH\x00R\vcommitWrite\x12)\n" +
 	"\bset_lock\x18\x06 \x01(\v2\f.roamfs.LockH\x00R\asetLock\x12,\n" +
-	"\bset_hold\x18\a \x01(\v2\x0f.roamfs.SetHoldH\x00R\asetHold\x122\n" +
+	"\bset_hold\x18\a \x01(\v2\x0f.roamfs.SetHoldH\x00R\asetHold\x12-\n" +
+	"\tset_quota\x18\x98\x02 \x01(\v2\r.roamfs.QuotaH\x00R\bsetQuota\x122\n" +
 	"\n" +
 	"set_copies\x182 \x01(\v2\x11.roamfs.SetCopiesH\x00R\tsetCopies\x12?\n" +
 	"\x0eset_protection\x18\xf0\x01 \x01(\v2\x15.roamfs.SetProtectionH\x00R\rsetProtection\x12;\n" +
@@ -3854,7 +3936,12 @@ const file_fragment_proto_rawDesc = "" +
 	"\x0eis_replacement\x18\xfa\x01 \x01(\bR\risReplacement\x12$\n" +
 	"\x05holes\x18\xfb\x01 \x03(\v2\r.roamfs.SliceR\x05holesB\x10\n" +
 	"\x0e_truncate_sizeB\x11\n" +
-	"\x0f_inline_content\"\x1d\n" +
+	"\x0f_inline_content\"E\n" +
+	"\x05Quota\x12\x1d\n" +
+	"\n" +
+	"byte_limit\x18\x01 \x01(\x04R\tbyteLimit\x12\x1d\n" +
+	"\n" +
+	"file_limit\x18\x02 \x01(\x04R\tfileLimit\"\x1d\n" +
 	"\aSetHold\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\"\x9f\x01\n" +
 	"\vCreateInode\x12#\n" +
@@ -3921,7 +4008,7 @@ func file_fragment_proto_rawDescGZIP() []byte {
 }
 
 var file_fragment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_fragment_proto_goTypes = []any{
 	(LockType)(0),                 // 0: roamfs.LockType
 	(*Inode)(nil),                 // 1: roamfs.Inode
@@ -3951,23 +4038,24 @@ var file_fragment_proto_goTypes = []any{
 	(*WriteThrough)(nil),          // 25: roamfs.WriteThrough
 	(*CommitWrite)(nil),           // 26: roamfs.CommitWrite
 	(*ContentChange)(nil),         // 27: roamfs.ContentChange
-	(*SetHold)(nil),               // 28: roamfs.SetHold
-	(*CreateInode)(nil),           // 29: roamfs.CreateInode
-	(*SetEntry)(nil),              // 30: roamfs.SetEntry
-	(*ChangeLink)(nil),            // 31: roamfs.ChangeLink
-	(*PublishDraft)(nil),          // 32: roamfs.PublishDraft
-	(*SetCopies)(nil),             // 33: roamfs.SetCopies
-	(*CheckCreation)(nil),         // 34: roamfs.CheckCreation
-	(*CheckParent)(nil),           // 35: roamfs.CheckParent
-	(*FenceMount)(nil),            // 36: roamfs.FenceMount
-	(*SetPin)(nil),                // 37: roamfs.SetPin
-	(*AdoptExtents)(nil),          // 38: roamfs.AdoptExtents
-	(*ReplaceSlices)(nil),         // 39: roamfs.ReplaceSlices
-	(*Purge)(nil),                 // 40: roamfs.Purge
-	(*Protection)(nil),            // 41: roamfs.Protection
-	(*ScheduledSnapshot)(nil),     // 42: roamfs.ScheduledSnapshot
-	(*AccessGuard)(nil),           // 43: roamfs.AccessGuard
-	(*SetProtection)(nil),         // 44: roamfs.SetProtection
+	(*Quota)(nil),                 // 28: roamfs.Quota
+	(*SetHold)(nil),               // 29: roamfs.SetHold
+	(*CreateInode)(nil),           // 30: roamfs.CreateInode
+	(*SetEntry)(nil),              // 31: roamfs.SetEntry
+	(*ChangeLink)(nil),            // 32: roamfs.ChangeLink
+	(*PublishDraft)(nil),          // 33: roamfs.PublishDraft
+	(*SetCopies)(nil),             // 34: roamfs.SetCopies
+	(*CheckCreation)(nil),         // 35: roamfs.CheckCreation
+	(*CheckParent)(nil),           // 36: roamfs.CheckParent
+	(*FenceMount)(nil),            // 37: roamfs.FenceMount
+	(*SetPin)(nil),                // 38: roamfs.SetPin
+	(*AdoptExtents)(nil),          // 39: roamfs.AdoptExtents
+	(*ReplaceSlices)(nil),         // 40: roamfs.ReplaceSlices
+	(*Purge)(nil),                 // 41: roamfs.Purge
+	(*Protection)(nil),            // 42: roamfs.Protection
+	(*ScheduledSnapshot)(nil),     // 43: roamfs.ScheduledSnapshot
+	(*AccessGuard)(nil),           // 44: roamfs.AccessGuard
+	(*SetProtection)(nil),         // 45: roamfs.SetProtection
 }
 var file_fragment_proto_depIdxs = []int32{
 	6,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
@@ -3978,61 +4066,63 @@ var file_fragment_proto_depIdxs = []int32{
 	17, // 5: roamfs.Inode.last_move:type_name -> roamfs.MoveRecord
 	3,  // 6: roamfs.Inode.seal:type_name -> roamfs.Seal
 	5,  // 7: roamfs.Inode.freeze:type_name -> roamfs.Freeze
-	41, // 8: roamfs.Inode.protection:type_name -> roamfs.Protection
+	42, // 8: roamfs.Inode.protection:type_name -> roamfs.Protection
 	2,  // 9: roamfs.Inode.foreign_trash:type_name -> roamfs.TrashKey
-	9,  // 10: roamfs.Seal.manifest_extents:type_name -> roamfs.Extent
-	4,  // 11: roamfs.Seal.shares:type_name -> roamfs.SealShare
-	42, // 12: roamfs.Seal.scheduled:type_name -> roamfs.ScheduledSnapshot
-	43, // 13: roamfs.Seal.guard:type_name -> roamfs.AccessGuard
-	9,  // 14: roamfs.Slice.extent:type_name -> roamfs.Extent
-	10, // 15: roamfs.SlicePatch.slices:type_name -> roamfs.Slice
-	0,  // 16: roamfs.Lock.type:type_name -> roamfs.LockType
-	13, // 17: roamfs.CommitLocks.locks:type_name -> roamfs.Lock
-	21, // 18: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
-	23, // 19: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
-	24, // 20: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
-	26, // 21: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
-	13, // 22: roamfs.Operation.set_lock:type_name -> roamfs.Lock
-	28, // 23: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
-	33, // 24: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
-	44, // 25: roamfs.Operation.set_protection:type_name -> roamfs.SetProtection
-	25, // 26: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
-	20, // 27: roamfs.Operation.settle:type_name -> roamfs.Settle
-	14, // 28: roamfs.Operation.commit_locks:type_name -> roamfs.CommitLocks
-	29, // 29: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	30, // 30: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	31, // 31: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	35, // 32: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	36, // 33: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	37, // 34: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	38, // 35: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	40, // 36: roamfs.Operation.purge:type_name -> roamfs.Purge
-	39, // 37: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	32, // 38: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
-	15, // 39: roamfs.Operation.revoke_lock_delegation:type_name -> roamfs.RevokeLockDelegation
-	16, // 40: roamfs.Operation.restore_lock_delegation:type_name -> roamfs.RestoreLockDelegation
-	34, // 41: roamfs.Operation.check_creation:type_name -> roamfs.CheckCreation
-	22, // 42: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
-	22, // 43: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
-	22, // 44: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
-	9,  // 45: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
-	27, // 46: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	10, // 47: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	10, // 48: roamfs.ContentChange.holes:type_name -> roamfs.Slice
-	1,  // 49: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	7,  // 50: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	6,  // 51: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	6,  // 52: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	6,  // 53: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
-	3,  // 54: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
-	9,  // 55: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	10, // 56: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	9,  // 57: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	28, // 10: roamfs.Inode.quota:type_name -> roamfs.Quota
+	9,  // 11: roamfs.Seal.manifest_extents:type_name -> roamfs.Extent
+	4,  // 12: roamfs.Seal.shares:type_name -> roamfs.SealShare
+	43, // 13: roamfs.Seal.scheduled:type_name -> roamfs.ScheduledSnapshot
+	44, // 14: roamfs.Seal.guard:type_name -> roamfs.AccessGuard
+	9,  // 15: roamfs.Slice.extent:type_name -> roamfs.Extent
+	10, // 16: roamfs.SlicePatch.slices:type_name -> roamfs.Slice
+	0,  // 17: roamfs.Lock.type:type_name -> roamfs.LockType
+	13, // 18: roamfs.CommitLocks.locks:type_name -> roamfs.Lock
+	21, // 19: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
+	23, // 20: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
+	24, // 21: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
+	26, // 22: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
+	13, // 23: roamfs.Operation.set_lock:type_name -> roamfs.Lock
+	29, // 24: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
+	28, // 25: roamfs.Operation.set_quota:type_name -> roamfs.Quota
+	34, // 26: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
+	45, // 27: roamfs.Operation.set_protection:type_name -> roamfs.SetProtection
+	25, // 28: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
+	20, // 29: roamfs.Operation.settle:type_name -> roamfs.Settle
+	14, // 30: roamfs.Operation.commit_locks:type_name -> roamfs.CommitLocks
+	30, // 31: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	31, // 32: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	32, // 33: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	36, // 34: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	37, // 35: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	38, // 36: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	39, // 37: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	41, // 38: roamfs.Operation.purge:type_name -> roamfs.Purge
+	40, // 39: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	33, // 40: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
+	15, // 41: roamfs.Operation.revoke_lock_delegation:type_name -> roamfs.RevokeLockDelegation
+	16, // 42: roamfs.Operation.restore_lock_delegation:type_name -> roamfs.RestoreLockDelegation
+	35, // 43: roamfs.Operation.check_creation:type_name -> roamfs.CheckCreation
+	22, // 44: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	22, // 45: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	22, // 46: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
+	9,  // 47: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
+	27, // 48: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	10, // 49: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	10, // 50: roamfs.ContentChange.holes:type_name -> roamfs.Slice
+	1,  // 51: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	7,  // 52: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	6,  // 53: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	6,  // 54: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	6,  // 55: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
+	3,  // 56: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
+	9,  // 57: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	10, // 58: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	9,  // 59: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -4048,6 +4138,7 @@ func file_fragment_proto_init() {
 		(*Operation_CommitWrite)(nil),
 		(*Operation_SetLock)(nil),
 		(*Operation_SetHold)(nil),
+		(*Operation_SetQuota)(nil),
 		(*Operation_SetCopies)(nil),
 		(*Operation_SetProtection)(nil),
 		(*Operation_WriteThrough)(nil),
@@ -4077,7 +4168,7 @@ func file_fragment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

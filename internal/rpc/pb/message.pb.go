@@ -377,6 +377,7 @@ type Message struct {
 	//	*Message_WorkingSet
 	//	*Message_ReadPage
 	//	*Message_Trash
+	//	*Message_Totals
 	//	*Message_NodeHeartbeat
 	//	*Message_NodeRenewal
 	//	*Message_FencedMount
@@ -620,6 +621,15 @@ func (x *Message) GetTrash() *TrashRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Trash); ok {
 			return x.Trash
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetTotals() *TotalsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Totals); ok {
+			return x.Totals
 		}
 	}
 	return nil
@@ -881,6 +891,10 @@ type Message_Trash struct {
 	Trash *TrashRequest `protobuf:"bytes,250,opt,name=trash,proto3,oneof"`
 }
 
+type Message_Totals struct {
+	Totals *TotalsRequest `protobuf:"bytes,280,opt,name=totals,proto3,oneof"`
+}
+
 type Message_NodeHeartbeat struct {
 	// Between a mount and a node, for all shards that the node leads.
 	NodeHeartbeat *NodeHeartbeat `protobuf:"bytes,140,opt,name=node_heartbeat,json=nodeHeartbeat,proto3,oneof"`
@@ -1003,6 +1017,8 @@ func (*Message_ReadPage) isMessage_Body() {}
 
 func (*Message_Trash) isMessage_Body() {}
 
+func (*Message_Totals) isMessage_Body() {}
+
 func (*Message_NodeHeartbeat) isMessage_Body() {}
 
 func (*Message_NodeRenewal) isMessage_Body() {}
@@ -1116,8 +1132,9 @@ type Reply struct {
 	// takeover answers a Move that has one.
 	Takeover *TakeoverResult `protobuf:"bytes,100,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	// resolve answers QueryDecision.
-	Resolve       *Resolve    `protobuf:"bytes,150,opt,name=resolve,proto3" json:"resolve,omitempty"`
-	Trash         *TrashReply `protobuf:"bytes,250,opt,name=trash,proto3" json:"trash,omitempty"`
+	Resolve       *Resolve     `protobuf:"bytes,150,opt,name=resolve,proto3" json:"resolve,omitempty"`
+	Trash         *TrashReply  `protobuf:"bytes,250,opt,name=trash,proto3" json:"trash,omitempty"`
+	Totals        *TotalsReply `protobuf:"bytes,280,opt,name=totals,proto3" json:"totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1400,6 +1417,13 @@ func (x *Reply) GetResolve() *Resolve {
 func (x *Reply) GetTrash() *TrashReply {
 	if x != nil {
 		return x.Trash
+	}
+	return nil
+}
+
+func (x *Reply) GetTotals() *TotalsReply {
+	if x != nil {
+		return x.Totals
 	}
 	return nil
 }
@@ -5623,12 +5647,12 @@ var File_message_proto protoreflect.FileDescriptor
 const file_message_proto_rawDesc = "" +
 	"\n" +
 	"\rmessage.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"]\n" +
+	"seal.proto\x1a\ftotals.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"]\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xdc\x10\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\x8e\x11\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -5660,7 +5684,8 @@ const file_message_proto_rawDesc = "" +
 	"\vworking_set\x18[ \x01(\v2\x18.roamfs.StoredWorkingSetH\x00R\n" +
 	"workingSet\x12/\n" +
 	"\tread_page\x18x \x01(\v2\x10.roamfs.ReadPageH\x00R\breadPage\x12-\n" +
-	"\x05trash\x18\xfa\x01 \x01(\v2\x14.roamfs.TrashRequestH\x00R\x05trash\x12?\n" +
+	"\x05trash\x18\xfa\x01 \x01(\v2\x14.roamfs.TrashRequestH\x00R\x05trash\x120\n" +
+	"\x06totals\x18\x98\x02 \x01(\v2\x15.roamfs.TotalsRequestH\x00R\x06totals\x12?\n" +
 	"\x0enode_heartbeat\x18\x8c\x01 \x01(\v2\x15.roamfs.NodeHeartbeatH\x00R\rnodeHeartbeat\x129\n" +
 	"\fnode_renewal\x18\x8d\x01 \x01(\v2\x13.roamfs.NodeRenewalH\x00R\vnodeRenewal\x12$\n" +
 	"\ffenced_mount\x18\x8e\x01 \x01(\x06H\x00R\vfencedMount\x12+\n" +
@@ -5687,8 +5712,7 @@ const file_message_proto_rawDesc = "" +
 	"\vcheck_loans\x187 \x01(\v2\x12.roamfs.CheckLoansH\x00R\n" +
 	"checkLoans\x12+\n" +
 	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
-	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xfc\n" +
-	"\n" +
+	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xaa\v\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -5730,7 +5754,8 @@ const file_message_proto_rawDesc = "" +
 	"\vdescendants\x18y \x03(\v2\r.roamfs.GrantR\vdescendants\x122\n" +
 	"\btakeover\x18d \x01(\v2\x16.roamfs.TakeoverResultR\btakeover\x12*\n" +
 	"\aresolve\x18\x96\x01 \x01(\v2\x0f.roamfs.ResolveR\aresolve\x12)\n" +
-	"\x05trash\x18\xfa\x01 \x01(\v2\x12.roamfs.TrashReplyR\x05trash\"F\n" +
+	"\x05trash\x18\xfa\x01 \x01(\v2\x12.roamfs.TrashReplyR\x05trash\x12,\n" +
+	"\x06totals\x18\x98\x02 \x01(\v2\x13.roamfs.TotalsReplyR\x06totals\"F\n" +
 	"\x0eHandoffCursors\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
@@ -6181,30 +6206,32 @@ var file_message_proto_goTypes = []any{
 	(*Load)(nil),             // 60: roamfs.Load
 	(*StoredWorkingSet)(nil), // 61: roamfs.StoredWorkingSet
 	(*TrashRequest)(nil),     // 62: roamfs.TrashRequest
-	(*Resolve)(nil),          // 63: roamfs.Resolve
-	(*SetPin)(nil),           // 64: roamfs.SetPin
-	(*Push)(nil),             // 65: roamfs.Push
-	(*Recover)(nil),          // 66: roamfs.Recover
-	(*LinkEstimate)(nil),     // 67: roamfs.LinkEstimate
-	(*TreeReply)(nil),        // 68: roamfs.TreeReply
-	(*RecoveryReply)(nil),    // 69: roamfs.RecoveryReply
-	(*Entry)(nil),            // 70: roamfs.Entry
-	(*TrashReply)(nil),       // 71: roamfs.TrashReply
-	(*Inode)(nil),            // 72: roamfs.Inode
-	(*SlicePatch)(nil),       // 73: roamfs.SlicePatch
-	(*Operation)(nil),        // 74: roamfs.Operation
-	(*CommitWrite)(nil),      // 75: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 76: roamfs.SetAttributes
-	(*Seal)(nil),             // 77: roamfs.Seal
-	(*FreezeTree)(nil),       // 78: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 79: roamfs.AddReferences
-	(*CaptureTree)(nil),      // 80: roamfs.CaptureTree
-	(*ChangeBatch)(nil),      // 81: roamfs.ChangeBatch
-	(*DetachChildren)(nil),   // 82: roamfs.DetachChildren
-	(*Lock)(nil),             // 83: roamfs.Lock
-	(*Extent)(nil),           // 84: roamfs.Extent
-	(*TransactionID)(nil),    // 85: roamfs.TransactionID
-	(*ParentLink)(nil),       // 86: roamfs.ParentLink
+	(*TotalsRequest)(nil),    // 63: roamfs.TotalsRequest
+	(*Resolve)(nil),          // 64: roamfs.Resolve
+	(*SetPin)(nil),           // 65: roamfs.SetPin
+	(*Push)(nil),             // 66: roamfs.Push
+	(*Recover)(nil),          // 67: roamfs.Recover
+	(*LinkEstimate)(nil),     // 68: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 69: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 70: roamfs.RecoveryReply
+	(*Entry)(nil),            // 71: roamfs.Entry
+	(*TrashReply)(nil),       // 72: roamfs.TrashReply
+	(*TotalsReply)(nil),      // 73: roamfs.TotalsReply
+	(*Inode)(nil),            // 74: roamfs.Inode
+	(*SlicePatch)(nil),       // 75: roamfs.SlicePatch
+	(*Operation)(nil),        // 76: roamfs.Operation
+	(*CommitWrite)(nil),      // 77: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 78: roamfs.SetAttributes
+	(*Seal)(nil),             // 79: roamfs.Seal
+	(*FreezeTree)(nil),       // 80: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 81: roamfs.AddReferences
+	(*CaptureTree)(nil),      // 82: roamfs.CaptureTree
+	(*ChangeBatch)(nil),      // 83: roamfs.ChangeBatch
+	(*DetachChildren)(nil),   // 84: roamfs.DetachChildren
+	(*Lock)(nil),             // 85: roamfs.Lock
+	(*Extent)(nil),           // 86: roamfs.Extent
+	(*TransactionID)(nil),    // 87: roamfs.TransactionID
+	(*ParentLink)(nil),       // 88: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	4,   // 0: roamfs.Message.from:type_name -> roamfs.Address
@@ -6222,114 +6249,116 @@ var file_message_proto_depIdxs = []int32{
 	61,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
 	11,  // 13: roamfs.Message.read_page:type_name -> roamfs.ReadPage
 	62,  // 14: roamfs.Message.trash:type_name -> roamfs.TrashRequest
-	25,  // 15: roamfs.Message.node_heartbeat:type_name -> roamfs.NodeHeartbeat
-	27,  // 16: roamfs.Message.node_renewal:type_name -> roamfs.NodeRenewal
-	31,  // 17: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	33,  // 18: roamfs.Message.probe:type_name -> roamfs.Probe
-	42,  // 19: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	45,  // 20: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	63,  // 21: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	46,  // 22: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	47,  // 23: roamfs.Message.stage:type_name -> roamfs.Stage
-	51,  // 24: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	54,  // 25: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	55,  // 26: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	56,  // 27: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
-	57,  // 28: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	64,  // 29: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	65,  // 30: roamfs.Message.push:type_name -> roamfs.Push
-	34,  // 31: roamfs.Message.find_references:type_name -> roamfs.FindReferences
-	19,  // 32: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	48,  // 33: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
-	50,  // 34: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
-	41,  // 35: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
-	66,  // 36: roamfs.Message.recover:type_name -> roamfs.Recover
-	1,   // 37: roamfs.Reply.code:type_name -> roamfs.Code
-	59,  // 38: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	10,  // 39: roamfs.Reply.grants:type_name -> roamfs.Grant
-	29,  // 40: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	3,   // 41: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	59,  // 42: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	58,  // 43: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	67,  // 44: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
-	61,  // 45: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
-	8,   // 46: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	7,   // 47: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	68,  // 48: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	69,  // 49: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	70,  // 50: roamfs.Reply.entries:type_name -> roamfs.Entry
-	10,  // 51: roamfs.Reply.descendants:type_name -> roamfs.Grant
-	38,  // 52: roamfs.Reply.takeover:type_name -> roamfs.TakeoverResult
-	63,  // 53: roamfs.Reply.resolve:type_name -> roamfs.Resolve
-	71,  // 54: roamfs.Reply.trash:type_name -> roamfs.TrashReply
-	72,  // 55: roamfs.Grant.inode:type_name -> roamfs.Inode
-	70,  // 56: roamfs.Grant.entries:type_name -> roamfs.Entry
-	73,  // 57: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
-	40,  // 58: roamfs.Grant.move_order:type_name -> roamfs.MoveOrder
-	14,  // 59: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	23,  // 60: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
-	13,  // 61: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	23,  // 62: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
-	23,  // 63: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
-	17,  // 64: roamfs.Mutation.create:type_name -> roamfs.Create
-	20,  // 65: roamfs.Mutation.link:type_name -> roamfs.Link
-	21,  // 66: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	22,  // 67: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	74,  // 68: roamfs.Mutation.update:type_name -> roamfs.Operation
-	18,  // 69: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	15,  // 70: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
-	16,  // 71: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
-	16,  // 72: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
-	75,  // 73: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	76,  // 74: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	72,  // 75: roamfs.Create.template:type_name -> roamfs.Inode
-	77,  // 76: roamfs.Publish.seal:type_name -> roamfs.Seal
-	14,  // 77: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	72,  // 78: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	78,  // 79: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	79,  // 80: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	80,  // 81: roamfs.TreeRequest.capture:type_name -> roamfs.CaptureTree
-	81,  // 82: roamfs.TreeRequest.change_batch:type_name -> roamfs.ChangeBatch
-	82,  // 83: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	70,  // 84: roamfs.Link.entry:type_name -> roamfs.Entry
-	70,  // 85: roamfs.Remove.entry:type_name -> roamfs.Entry
-	70,  // 86: roamfs.Rename.source:type_name -> roamfs.Entry
-	70,  // 87: roamfs.Rename.target:type_name -> roamfs.Entry
-	28,  // 88: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	26,  // 89: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
-	28,  // 90: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
-	30,  // 91: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	23,  // 92: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 93: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 94: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	83,  // 95: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	74,  // 96: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	83,  // 97: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	2,   // 98: roamfs.Inspect.descent:type_name -> roamfs.Descent
-	37,  // 99: roamfs.Move.takeover:type_name -> roamfs.Takeover
-	39,  // 100: roamfs.TakeoverResult.accepted:type_name -> roamfs.FragmentCost
-	39,  // 101: roamfs.TakeoverResult.deferred:type_name -> roamfs.FragmentCost
-	43,  // 102: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	84,  // 103: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	14,  // 104: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	13,  // 105: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	85,  // 106: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	44,  // 107: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	74,  // 108: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	23,  // 109: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	85,  // 110: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	43,  // 111: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	49,  // 112: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
-	50,  // 113: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
-	70,  // 114: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
-	53,  // 115: roamfs.Transfer.rows:type_name -> roamfs.Row
-	86,  // 116: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	70,  // 117: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	118, // [118:118] is the sub-list for method output_type
-	118, // [118:118] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	63,  // 15: roamfs.Message.totals:type_name -> roamfs.TotalsRequest
+	25,  // 16: roamfs.Message.node_heartbeat:type_name -> roamfs.NodeHeartbeat
+	27,  // 17: roamfs.Message.node_renewal:type_name -> roamfs.NodeRenewal
+	31,  // 18: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	33,  // 19: roamfs.Message.probe:type_name -> roamfs.Probe
+	42,  // 20: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	45,  // 21: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	64,  // 22: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	46,  // 23: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	47,  // 24: roamfs.Message.stage:type_name -> roamfs.Stage
+	51,  // 25: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	54,  // 26: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	55,  // 27: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	56,  // 28: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
+	57,  // 29: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	65,  // 30: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	66,  // 31: roamfs.Message.push:type_name -> roamfs.Push
+	34,  // 32: roamfs.Message.find_references:type_name -> roamfs.FindReferences
+	19,  // 33: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
+	48,  // 34: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
+	50,  // 35: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
+	41,  // 36: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
+	67,  // 37: roamfs.Message.recover:type_name -> roamfs.Recover
+	1,   // 38: roamfs.Reply.code:type_name -> roamfs.Code
+	59,  // 39: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	10,  // 40: roamfs.Reply.grants:type_name -> roamfs.Grant
+	29,  // 41: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	3,   // 42: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	59,  // 43: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	58,  // 44: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	68,  // 45: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	61,  // 46: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	8,   // 47: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	7,   // 48: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	69,  // 49: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	70,  // 50: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	71,  // 51: roamfs.Reply.entries:type_name -> roamfs.Entry
+	10,  // 52: roamfs.Reply.descendants:type_name -> roamfs.Grant
+	38,  // 53: roamfs.Reply.takeover:type_name -> roamfs.TakeoverResult
+	64,  // 54: roamfs.Reply.resolve:type_name -> roamfs.Resolve
+	72,  // 55: roamfs.Reply.trash:type_name -> roamfs.TrashReply
+	73,  // 56: roamfs.Reply.totals:type_name -> roamfs.TotalsReply
+	74,  // 57: roamfs.Grant.inode:type_name -> roamfs.Inode
+	71,  // 58: roamfs.Grant.entries:type_name -> roamfs.Entry
+	75,  // 59: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
+	40,  // 60: roamfs.Grant.move_order:type_name -> roamfs.MoveOrder
+	14,  // 61: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	23,  // 62: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
+	13,  // 63: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	23,  // 64: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
+	23,  // 65: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
+	17,  // 66: roamfs.Mutation.create:type_name -> roamfs.Create
+	20,  // 67: roamfs.Mutation.link:type_name -> roamfs.Link
+	21,  // 68: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	22,  // 69: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	76,  // 70: roamfs.Mutation.update:type_name -> roamfs.Operation
+	18,  // 71: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	15,  // 72: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
+	16,  // 73: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
+	16,  // 74: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
+	77,  // 75: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	78,  // 76: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	74,  // 77: roamfs.Create.template:type_name -> roamfs.Inode
+	79,  // 78: roamfs.Publish.seal:type_name -> roamfs.Seal
+	14,  // 79: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	74,  // 80: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	80,  // 81: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	81,  // 82: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	82,  // 83: roamfs.TreeRequest.capture:type_name -> roamfs.CaptureTree
+	83,  // 84: roamfs.TreeRequest.change_batch:type_name -> roamfs.ChangeBatch
+	84,  // 85: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	71,  // 86: roamfs.Link.entry:type_name -> roamfs.Entry
+	71,  // 87: roamfs.Remove.entry:type_name -> roamfs.Entry
+	71,  // 88: roamfs.Rename.source:type_name -> roamfs.Entry
+	71,  // 89: roamfs.Rename.target:type_name -> roamfs.Entry
+	28,  // 90: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	26,  // 91: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
+	28,  // 92: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
+	30,  // 93: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	23,  // 94: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 95: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 96: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	85,  // 97: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	76,  // 98: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	85,  // 99: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	2,   // 100: roamfs.Inspect.descent:type_name -> roamfs.Descent
+	37,  // 101: roamfs.Move.takeover:type_name -> roamfs.Takeover
+	39,  // 102: roamfs.TakeoverResult.accepted:type_name -> roamfs.FragmentCost
+	39,  // 103: roamfs.TakeoverResult.deferred:type_name -> roamfs.FragmentCost
+	43,  // 104: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	86,  // 105: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	14,  // 106: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	13,  // 107: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	87,  // 108: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	44,  // 109: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	76,  // 110: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	23,  // 111: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	87,  // 112: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	43,  // 113: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	49,  // 114: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
+	50,  // 115: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
+	71,  // 116: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
+	53,  // 117: roamfs.Transfer.rows:type_name -> roamfs.Row
+	88,  // 118: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	71,  // 119: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	120, // [120:120] is the sub-list for method output_type
+	120, // [120:120] is the sub-list for method input_type
+	120, // [120:120] is the sub-list for extension type_name
+	120, // [120:120] is the sub-list for extension extendee
+	0,   // [0:120] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -6341,6 +6370,7 @@ func file_message_proto_init() {
 	file_prefetch_proto_init()
 	file_recovery_proto_init()
 	file_seal_proto_init()
+	file_totals_proto_init()
 	file_transaction_proto_init()
 	file_trash_proto_init()
 	file_message_proto_msgTypes[1].OneofWrappers = []any{
@@ -6355,6 +6385,7 @@ func file_message_proto_init() {
 		(*Message_WorkingSet)(nil),
 		(*Message_ReadPage)(nil),
 		(*Message_Trash)(nil),
+		(*Message_Totals)(nil),
 		(*Message_NodeHeartbeat)(nil),
 		(*Message_NodeRenewal)(nil),
 		(*Message_FencedMount)(nil),

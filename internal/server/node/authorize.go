@@ -45,6 +45,10 @@ func authorizeMessage(identity pki.Identity, message *pb.Message) error {
 		if err := authorizeTreeRequest(identity, body.TreeRequest); err != nil {
 			return err
 		}
+	case *pb.Message_Totals:
+		if body.Totals.GetQueryAllSites() == 0 {
+			return fmt.Errorf("a mount may not send %T", body.Totals.GetKind())
+		}
 	case *pb.Message_Read:
 		if mount := body.Read.GetMount(); mount != 0 && mount != from.Mount {
 			return fmt.Errorf("mount %x sent a read on behalf of mount %x", from.Mount, mount)

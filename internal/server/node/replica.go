@@ -217,8 +217,8 @@ func (replica *shardReplica) restartLeader() {
 			Term: term, Seed: rand.Uint64(), Logger: replica.logger, MovesOnAccess: config.Placement == cluster.PlacementOnAccess,
 			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence, GetSendRate: replica.node.gateway.GetSendRate,
 			GetTrashRetention: replica.node.getTrashRetention, ReportTrashBytes: replica.trashBytes.Store,
-			GetStarvationAllowance: replica.node.endpoint.GetStarvationAllowance,
-			CacheBudget:            &replica.node.cacheBudget, LeaseEnds: replica.leaseEnds, ReportRollback: replica.node.admission.recordLastingObjection,
+			GetStarvationAllowance: replica.node.endpoint.GetStarvationAllowance, DirectTotals: &replica.usage.Direct,
+			CacheBudget: &replica.node.cacheBudget, LeaseEnds: replica.leaseEnds, ReportRollback: replica.node.admission.recordLastingObjection,
 			Formats: &replica.node.formats, FencedMounts: replica.node.router.fenced, Paging: replica.node.paging, LoggedOutages: replica.outages,
 			RelayPolicy: replica.node.relayPolicy, SelectRelayNode: func(mount uint64) uint32 { return replica.node.selectRelayNode(replica.number, mount) },
 		}, environment)

@@ -58,7 +58,7 @@ func (replica *shardReplica) countRows(ctx context.Context) error {
 		return ctx.Err()
 	}
 	inodeCount, batchStart := 0, time.Now()
-	return replica.node.host.ScanState(replica.number, resume, state.GetInodePrefix(), state.IsInodeKey, func(inode []byte) bool {
+	err := replica.node.host.ScanState(replica.number, resume, state.GetInodePrefix(), state.IsInodeKey, func(inode []byte) bool {
 		replica.usage.AddInode(inode)
 		if inodeCount++; inodeCount%usageBatchLength != 0 {
 			return true
@@ -67,6 +67,15 @@ func (replica *shardReplica) countRows(ctx context.Context) error {
 		batchStart = time.Now()
 		return err == nil
 	})
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	replica.Post(func() { // No Reload runs beside this.
+		if !replica.needsCount.Load() {
+			replica.usage.Direct.MarkComplete()
+		}
+	})
+	return nil
 }
 
 // sumUsage returns the totals of state.Usage over the node's replicas.

@@ -109,6 +109,9 @@ async function pollSurvey() {
 
 startStaleTimer();
 await updateStatus(); // The first status assigns the sites' colours.
-addEventListener("hashchange", pollSurvey);
+addEventListener("hashchange", () => {
+  document.getElementById("breadcrumbs").scrollIntoView({ block: "nearest" }); // "Next" is below the rows that it replaces.
+  pollSurvey();
+});
 pollSurvey();
 setInterval(updateRowAges, statusPauseMs);

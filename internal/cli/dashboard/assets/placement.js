@@ -78,8 +78,17 @@ export function renderPlacement(page, selection) {
     end < page.count ? createLink(names, "Next", end) : "");
 }
 
+// completeCount replaces a partial count by the totals that the nodes keep, if all sites have answered.
+function completeCount(tree) {
+  const { usage } = tree;
+  if (!tree.partial || !usage?.complete) return tree;
+  const fragmentsBySite = { ...usage.directories_by_site };
+  for (const [site, count] of Object.entries(usage.files_by_site)) fragmentsBySite[site] = (fragmentsBySite[site] ?? 0) + count;
+  return { ...tree, partial: false, fragments_by_site: fragmentsBySite, bytes_by_site: usage.bytes_by_site };
+}
+
 export function renderCount(names, tree, requestTime) {
-  counts.set(names.join("/"), { ...tree, requestTime, answerTime: performance.now(), time: new Date().toLocaleTimeString() });
+  counts.set(names.join("/"), { ...completeCount(tree), requestTime, answerTime: performance.now(), time: new Date().toLocaleTimeString() });
   renderRows();
 }
 
@@ -89,7 +98,7 @@ function renderRows() {
     const name = names.length === shown.selection.names.length ? createElement("strong", {}, "All of this directory") : createLink(names, decodeName(names.at(-1)));
     if (!tree) return createRow(key, createCell("name", name), createWideCell("muted", 5, "Counting"));
     const isPartial = tree.partial ?? true;
-    const row = createRow(key, createCell("name", name, ...createMoveNotes(names, tree), ...createSealNotes(tree), ...createCountNotes(tree)),
+    const row = createRow(key, createCell("name", name, ...createMoveNotes(names, tree), ...createSealNotes(tree), ...createQuotaNotes(tree.usage), ...createCountNotes(tree)),
       ...createShareCells("Files and directories", tree.fragments_by_site ?? {}, isPartial, formatCount),
       ...createShareCells("Data", tree.bytes_by_site ?? {}, isPartial, formatBytes),
       createLabelledCell("Counted at", "number muted", tree.time));
@@ -106,6 +115,13 @@ function createMoveNotes(names, tree) {
     return createNote("move", ...(below.length ? [createLink([...names, ...below], below.map(decodeName).join("/")), ": "] : []),
       `${move.from} → ${move.to}, ${amounts.filter(Boolean).join(", ")}`);
   });
+}
+
+function createQuotaNotes(usage) {
+  const describeLimit = (used, limit, format, unit) =>
+    limit ? [createNote(used >= limit ? "bad" : "muted", `quota: ${format(used)} of ${format(limit)}${unit}`)] : [];
+  return [...describeLimit(usage?.bytes, usage?.quota?.bytes, formatBytes, ""),
+    ...describeLimit(usage?.files + usage?.directories, usage?.quota?.files, formatCount, " files and directories")];
 }
 
 function createCountNotes(tree) {

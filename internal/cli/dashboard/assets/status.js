@@ -88,7 +88,8 @@ function createSiteRow(site) {
 }
 
 function createLinkRow(link) {
-  const name = `${link.from} → ${link.to}`;
+  // The gateways judge a link by round trips, so they cannot tell which direction has failed.
+  const name = `${link.from} ${link.isUp ? "→" : "↔"} ${link.to}`;
   const numbers = {
     "Round trip": link.roundTrip, Outbound: formatRate(link.rates[0]), Return: formatRate(link.rates[1]),
     "Used by moves": formatRate(link.migrationRate), Total: (link.isTotalComplete ? "" : "≥ ") + formatBytes(link.totalBytes),

@@ -1,0 +1,114 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
+	"github.com/guhl-pictures/roamfs/internal/mount/control"
+	"github.com/guhl-pictures/roamfs/test/harness"
+)
+
+func waitForUsage(t *testing.T, path string, fileCount, directoryCount uint64, bytesBySite map[string]uint64) {
+	t.Helper()
+	harness.WaitUntil(t, "the usage of "+path+" is exact", func() error {
+		usage, err := operator.RunJSON[control.TreeUsage](t.Context(), harness.Program, "usage", path)
+		if err == nil && (usage.FileCount != fileCount || usage.DirectoryCount != directoryCount || !maps.Equal(usage.BytesBySite, bytesBySite)) {
+			err = fmt.Errorf("it is %+v, expected %d files, %d directories and the bytes %v", usage, fileCount, directoryCount, bytesBySite)
+		}
+		return err
+	})
+}
+
+func TestUsageFollowsRenamesMovesAndFailovers(t *testing.T) {
+	cluster := startClusterForUsers(t, buildTrashTopology(2))
+	local, remote := cluster.GetPath("vancouver-1", "show"), cluster.GetPath("tokyo-1", "show")
+	requireScript(t, cluster.GetPath("vancouver-1"), `mkdir -p show/a/b/c show/other; cd show; "$0" hold . --at vancouver
+		head -c 1000 /dev/zero >a/b/c/small; head -c 200000 /dev/zero >a/large; ln a/large a/link; head -c 30 /dev/zero >other/note`)
+	waitForUsage(t, remote, 3, 4, map[string]uint64{"vancouver": 201030})
+	waitForUsage(t, remote+"/a/large", 1, 0, map[string]uint64{"vancouver": 200000})
+
+	requireScript(t, local, `"$0" hold a/b --at tokyo; mv a/b other/b; rm a/large`)
+	waitForUsage(t, local+"/other", 2, 2, map[string]uint64{"vancouver": 30, "tokyo": 1000})
+	waitForUsage(t, local+"/a", 1, 0, map[string]uint64{"vancouver": 200000})
+
+	cluster.RunSimCommand("node", "kill", "vancouver-1")
+	requireScript(t, local, `rm a/link; "$0" seal other/b --as a/snapshot --wait`)
+	waitForUsage(t, remote+"/a/snapshot", 1, 1, map[string]uint64{"tokyo": 1000})
+	requireScript(t, local, `chmod 700 other`)
+	expectScriptFailure(t, local, firstUID, `"$0" usage other`, "permission denied")
+}
+
+// waitForResult repeats save until it gives expected, which may be nil.
+func waitForResult(t *testing.T, description string, expected error, save func(attempt int) error) {
+	t.Helper()
+	attempt := 0
+	harness.WaitUntil(t, description, func() error {
+		attempt++
+		if err := save(attempt); !errors.Is(err, expected) {
+			return fmt.Errorf("attempt %d gave %v", attempt, err) //nolint:errorlint // err may be nil.
+		}
+		return nil
+	})
+}
+
+func TestQuotaHoldsAtAllSitesAndLosesNothingSaved(t *testing.T) {
+	const fileSize = 100_000
+	cluster := startClusterForUsers(t, buildTrashTopology(2))
+	local, remote := cluster.GetPath("vancouver-1", "show"), cluster.GetPath("tokyo-1", "show")
+	requireScript(t, cluster.GetPath("vancouver-1"), `mkdir -p show/near show/far/deep; cd show; "$0" hold . --at vancouver; "$0" hold far --at tokyo`)
+	expectScriptFailure(t, local, firstUID, `"$0" quota set . --bytes 1GiB`, "only root")
+	expectScriptFailure(t, local, 0, `"$0" quota set . --bytes much`, `"much" is not a size`)
+	requireScript(t, local, fmt.Sprintf(`"$0" quota set . --bytes %d`, 2*fileSize))
+	content := []byte(strings.Repeat("x", fileSize))
+	harness.RequireNoError(t, errors.Join(os.WriteFile(local+"/near/saved", content, 0o644), os.WriteFile(remote+"/far/deep/saved", content, 0o644)))
+
+	for _, directory := range []string{local + "/near", remote + "/far/deep"} {
+		waitForResult(t, "a create in "+directory+" fails", syscall.EDQUOT, func(attempt int) error { return os.WriteFile(fmt.Sprint(directory, "/", attempt), nil, 0o644) })
+		waitForResult(t, "a file in "+directory+" cannot grow", syscall.EDQUOT, func(int) error {
+			file := openTestFile(t, directory+"/saved", os.O_WRONLY|os.O_APPEND)
+			_, err := file.WriteString("x")
+			return errors.Join(err, file.Close())
+		})
+		file := openTestFile(t, directory+"/saved", os.O_WRONLY)
+		_, err := file.WriteString("overwritten")
+		harness.RequireNoError(t, errors.Join(err, file.Close()))
+		saved, err := os.ReadFile(directory + "/saved")
+		if harness.RequireNoError(t, err); len(saved) < fileSize || strings.TrimRight(string(saved), "x") != "overwritten" {
+			t.Fatalf("%s/saved has %d bytes that start with %.20q", directory, len(saved), saved)
+		}
+	}
+	harness.RequireNoError(t, os.WriteFile(cluster.GetPath("vancouver-1", "outside"), content, 0o644))
+
+	saveAtTokyo := func(attempt int) error {
+		return os.WriteFile(fmt.Sprint(remote, "/far/deep/new", attempt), content[:1000], 0o644)
+	}
+	harness.RequireNoError(t, os.Remove(local+"/near/saved"))
+	waitForResult(t, "a removal at another site frees space", nil, saveAtTokyo)
+
+	// Half of the free space is the share of the other site.
+	cluster.RunSimCommand("partition", "vancouver", "tokyo")
+	harness.WaitUntil(t, "usage reports the cut", func() error {
+		if output, isSuccess := runScript(remote+"/far", 0, `"$0" usage .`); isSuccess || !strings.Contains(output, "vancouver, because it does not answer") {
+			return fmt.Errorf("it printed %q", output)
+		}
+		return nil
+	})
+	harness.RequireNoError(t, os.WriteFile(remote+"/far/deep/share", content[:fileSize*2/3], 0o644))
+	createAtTokyo := func(attempt int) error {
+		return os.WriteFile(fmt.Sprint(remote, "/far/deep/empty", attempt), nil, 0o644)
+	}
+	waitForResult(t, "the share is used up", syscall.EDQUOT, createAtTokyo)
+	cluster.RunSimCommand("heal")
+	waitForResult(t, "the heal ends the shares", nil, func(attempt int) error { return createAtTokyo(-attempt) })
+
+	requireScript(t, local, `"$0" quota set . --files 3`)
+	waitForResult(t, "mkdir fails", syscall.EDQUOT, func(attempt int) error { return os.Mkdir(fmt.Sprint(remote, "/far/directory", attempt), 0o755) })
+	requireScript(t, local, `"$0" quota clear .`)
+	waitForResult(t, "the quota has ended", nil, saveAtTokyo)
+}
