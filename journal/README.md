@@ -112,6 +112,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Following the paths in text files](text-references.md)
 - [Transport: framed TLS instead of gRPC](transport.md)
 - [The trash](trash.md)
+- [Usage and quotas without a log entry](tree-usage.md)
 - [Recursive commands at the owners](tree-commands.md)
 - [Remote reads of a directory without a lease](unleased-directories.md)
 - [Taking over a running mount](mount-takeover.md)

@@ -74,4 +74,4 @@ I had thought that a fix must withhold those pages until the call has ended, whi
 A recall that waits for a resize lets a READ through without the write lease after 250 ms. A call that zeroes nothing needs no READ, so it needs no such wait either.
 The kernel then also no longer zeroes what a mapping has stored past the old end, so the padded page is dropped before the extension.
 
-**Cost.** One notification for each extension of a file that is open with `O_RDWR`. Under stalls, `locked` had 187 wrong positions (310) in 600 runs instead of 141, and without stalls none.
+**Cost.** One notification for each extension of a file that is open with `O_RDWR`: 143 and 225 µs for each call instead of 75 and 139, alternately on shared cores. Under stalls, `locked` had 187 wrong positions (310) in 600 runs instead of 141, and without stalls none.

@@ -1,0 +1,45 @@
+# Usage and quotas without a log entry
+
+## Problem
+`where -r` and `du` visit each file: 0.7 s for 20,000 files at 150 ms, and hours for a show. Nothing limited a tree.
+A total must be ready for a tree of any size, whose files are in all shards of all sites, and a save must not pay a WAN round trip for it.
+
+## Options
+Only the last was built. The others were ruled out on paper.
+
+| Option | Why not |
+|---|---|
+| Update the ancestors in each mutation | Each save becomes a transaction with the root's shard, at another site. |
+| A stored total in each directory, sent to the parent's owner | Each level costs log entries and can cross the WAN. Handoffs must carry the rows, and stored data needs a migration. A bug leaves a wrong total for good. |
+| A quota ID that files inherit | A rename between quotas must fail with `EXDEV` or rewrite the tree, and setting a quota rewrites it too. It gives no totals for other directories. |
+| One aggregator for each site | 33 million directories in one process, rebuilt at each failover. |
+| **Each site sums its own fragments along its path pins, in the leaders' memory** | Chosen. |
+
+## Design
+- `df` already made each replica count its inode rows, from one snapshot and the later changes. It now also sums them by parent. So nothing is stored, and a failover needs no scan.
+- A site owns or pins every ancestor of what it owns, and a rename revokes those pins first. So the sums need no WAN message, and `bytes_by_site` is the natural result.
+- Two shards copy a map of absolute values to each other, one report at a time. Any doubt starts a new stream, which repeats the map. The exceeded limits use the same link in the other direction.
+- Each value carries the time of its oldest change. One time for a whole report would never advance, because two busy shards would hand it back and forth.
+- A directory without a valid pin leaves its parent's total at once. Keeping its last parent would avoid a short dip, but two such directories could form a cycle in a cut, and then exceed any quota.
+- A leader can start twice in one term, so an incarnation also has its start time.
+- In a cut, a side reserves a share for each site that it cannot reach. Limiting each site to its own share instead would leave five connected sites unable to use five sixths.
+
+## Results
+Two sites with 64 shards, 150 ms apart, on two shared cores. One run, and two for each depth.
+
+| | |
+|---|---|
+| `usage` of 20,000 files from the other site | 0.17 s; `where -r` takes 0.72 s |
+| The same while eight threads create them | median 0.20 s, at most 0.50 s |
+| Age meanwhile | at most 0.83 s |
+| `usage` just after a node's kill | 1.1 s, and exact |
+| From reaching a limit to `EDQUOT`, at another site than the quota's, 1 level below it | 0.09 and 0.16 s |
+| The same, 15 levels below | 0.28 and 0.36 s |
+
+## Costs
+- By calculation, about 300 bytes of a leader's memory for each directory, and 60 of a follower's.
+- A new leader exchanges a report with each shard of its site. A query asks each shard for its age.
+- A directory with a quota costs two small WAN round trips a second between each pair of sites, if one of them has files in it.
+
+## Checks
+`TestRandomSites` runs the package alone with lost, repeated and late messages and new leaders. `TestTreeTotalsAreExactAfterRandomFaults` compares each site's totals with the stored inodes after the protocol's random runs; 600 seeds passed.
