@@ -18,6 +18,7 @@ func TestDashboardShowsSealsAndCopies(t *testing.T) {
 	}
 	cluster.RunCommand("seal", root+"/oak/v1", "--copy-at", "tokyo", "--wait")
 	cluster.RunCommand("seal", root+"/oak/v2")
+	cluster.RunCommand("quota", "set", root+"/oak", "--bytes", "1MiB")
 	cluster.RunCommand("seal", root+"/python", "--copy-at", "tokyo", "--wait")
 	address := startServer(t, exec.Command(string(harness.Program), "dashboard", root), findURL)
 
@@ -34,7 +35,7 @@ func TestDashboardShowsSealsAndCopies(t *testing.T) {
 		if _, err := exec.LookPath("chromium"); err != nil {
 			t.Skip("the program chromium is not installed; .ci/run installs it")
 		}
-		expectTexts(t, renderPage(t, address), ">2 sealed trees<", ">1 with a copy at tokyo<", ">sealed<", ">copy at tokyo<")
+		expectTexts(t, renderPage(t, address), ">2 sealed trees<", ">1 with a copy at tokyo<", ">sealed<", ">copy at tokyo<", " of 1.0 MiB<")
 	})
 
 	root = cluster.GetPath("tokyo-1", "library")
