@@ -118,6 +118,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Taking over a running mount](mount-takeover.md)
 - [Untraceable callers are refused by default](untraceable-callers.md)
 - [The memory of unused guesses](unused-guesses.md)
+- [Who is doing this: clients, locks, top, evict and the audit log](visibility.md)
 - [Waiting for the heal instead of refusing](wait-for-heal.md)
 - [WAN pacing, sessions and failover](wan-pacing.md)
 - [Warm loads](warm-loads.md)

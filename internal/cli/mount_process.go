@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/rpc/metrics"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 )
 
@@ -44,6 +46,11 @@ func (process *mountProcess) runProcess(ctx context.Context) (err error) {
 	if process.fixedSettings, err = process.listFixedSettings(); err != nil {
 		return fmt.Errorf("mount at %q: %w", process.mountPoint, err)
 	}
+	mountPoint, err := filepath.Abs(process.mountPoint)
+	if err != nil {
+		return err
+	}
+	process.connection.DescribeMount(mountPoint, getVersionInfo().Version, process.sampleActivity)
 	registry := metrics.NewRegistry(process.credentials)
 	registry.MustRegister(metrics.Collector(func(sink metrics.Sink) {
 		if served := process.served.Load(); served != nil {
@@ -71,6 +78,13 @@ func (process *mountProcess) runProcess(ctx context.Context) (err error) {
 			return nil
 		}
 	}
+}
+
+func (process *mountProcess) sampleActivity(ctx context.Context, root string) []*pb.ProcessReport {
+	if served := process.served.Load(); served != nil {
+		return served.attached.SampleActivity(ctx, root, served.mounted.FormatPath)
+	}
+	return nil
 }
 
 // obtainMount mounts or takes over. onStart must be called when the mount is served.
@@ -107,6 +121,10 @@ func (process *mountProcess) getVolumeConfig(attached *fusefs.Mount) volume.Conf
 	return volume.Config{
 		Connection: process.connection, MountPoint: process.mountPoint, MountRoot: attached.GetRoot(), Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses,
 		ListReferenced: attached.ListReferenced, GetProcess: fusefs.GetProcess, NameCache: attached.GetNameCache(), WriteBackPages: attached.WriteBackPages,
+		FindPath: func(id uint64) (string, bool) { // The volume caches no ancestor of --subdir, and after a takeover none of a working directory.
+			path, isKnown := attached.FindKernelPath(id)
+			return filepath.Join(process.subdirectoryPath, path), isKnown
+		},
 		MetadataCacheBytes: int(process.metadataCacheMiB) << 20, BlockCacheBytes: chooseBlockCacheBytes(process.blockCacheMiB, getMemoryBytes()),
 	}
 }
@@ -145,6 +163,8 @@ func (process *mountProcess) serveMount(ctx context.Context, served *servedMount
 			server.GetRequiredFormat = connection.GetRequiredFormat
 			control.RegisterAdmin(server, connection.GetAdminClient())
 			control.RegisterCacheCounts(server, mounted)
+			control.RegisterClients(server, mounted)
+			control.AuditCommands(server, connection)
 			defer control.RegisterPlacement(ctx, server, mounted)()
 			server.Serve(ctx, listener, process.fuse.AllowOther)
 		})

@@ -11,6 +11,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/protector"
 	"github.com/guhl-pictures/roamfs/internal/server/node"
+	"github.com/guhl-pictures/roamfs/internal/topology/audit"
 )
 
 const (
@@ -21,9 +22,9 @@ const (
 
 type nodeOptions struct {
 	daemonOptions
-	capacityMiB, cacheMiB, metadataCacheMiB uint32
-	dataDirectories                         []string
-	config                                  node.Config
+	capacityMiB, cacheMiB, metadataCacheMiB, auditLogMiB uint32
+	dataDirectories                                      []string
+	config                                               node.Config
 }
 
 func newNodeCommand() *cobra.Command {
@@ -48,6 +49,7 @@ On SIGHUP it rereads its certificate, and revoked_serials from the cluster file.
 	flags.Uint32Var(&options.capacityMiB, "capacity-mib", 0, "limit of file data and cache (default: the size of the file systems)")
 	flags.Uint32Var(&options.cacheMiB, "cache-mib", 0, "limit of the cache of other sites' data (default: a tenth of the capacity)")
 	flags.Uint32Var(&options.metadataCacheMiB, "metadata-cache-mib", node.DefaultMetadataCacheBytes>>20, "memory for other sites' directories, attributes and small files")
+	flags.Uint32Var(&options.auditLogMiB, "audit-log-mib", audit.DefaultMaxBytes>>20, "limit of the audit log in the metadata directory, which then loses its oldest records")
 	markFlagsRequired(command, "name", "data", "cert")
 	command.AddCommand(newNodeAddCommand(), newNodeLabelCommand(), newNodeDrainCommand(), newNodeRemoveCommand())
 	return command
@@ -61,6 +63,7 @@ func (o *nodeOptions) runNode(command *cobra.Command, _ []string) (err error) {
 	o.config.WitnessPath = cmp.Or(o.config.WitnessPath, o.certificatePath+".witness")
 	o.config.CapacityBytes, o.config.CacheBytes = int64(o.capacityMiB)<<20, int64(o.cacheMiB)<<20
 	o.config.MetadataCacheBytes = int(o.metadataCacheMiB) << 20
+	o.config.AuditLogBytes = int64(o.auditLogMiB) << 20
 	o.config.Logger = o.newLogger(command).With("node", o.config.Name)
 	slog.SetDefault(o.config.Logger)
 	o.reloadOnSignal(command.Context(), o.config.Credentials, o.config.Logger)

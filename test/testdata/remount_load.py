@@ -1,10 +1,11 @@
 """Checked load for takeovers of the mount LOCAL. REMOTE is another mount of the same directory.
 
 Prints "ready". For each line of input, it then prints the longest step in seconds once each worker has made progress.
-At the end of the input, it checks the final state. Any failed call or wrong result ends it with status 1.
+At the end of the input, it checks the final state. Any failed call or wrong result ends it with a failure.
 """
 import ctypes
 import fcntl
+import itertools
 import mmap
 import multiprocessing
 import os
@@ -184,6 +185,32 @@ def wait_for_lock():
     expect_equal(results, [None], "the result of the lock request")
 
 
+def describe_directory(directory):
+    with open(f"{directory}/closed", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+        content = mapping[:]
+    is_present = [os.path.exists(f"{directory}/{name}") for name in ("added", "removed")]
+    return content, os.stat(f"{directory}/closed").st_mode, os.readlink(f"{directory}/link"), is_present, sorted(os.listdir(directory))
+
+
+def check_kernel_caches():
+    """Fills the kernel's caches before each yield, and has the other mount outdate them afterwards."""
+    for step in itertools.count():
+        local, remote = f"{LOCAL}/cached-{step}", f"{REMOTE}/cached-{step}"
+        os.mkdir(remote)
+        write_file(f"{remote}/closed", b"old content")
+        write_file(f"{remote}/removed", b"")
+        os.symlink("old", f"{remote}/link")
+        for _ in range(3):
+            expect_equal(describe_directory(local), describe_directory(remote), "the directory")
+        yield
+        write_file(f"{remote}/closed", b"new")
+        os.chmod(f"{remote}/closed", 0o600)
+        os.rename(f"{remote}/removed", f"{remote}/added")
+        os.unlink(f"{remote}/link")
+        os.symlink("new", f"{remote}/link")
+        expect_equal(describe_directory(local), (b"new", 0o100600, "new", [True, False], ["added", "closed", "link"]), "the changed directory")
+
+
 def run_worker(steps, step_count, longest_step):
     try:
         next(steps)
@@ -226,8 +253,11 @@ def main():
         workers.append((context.Process(target=run_worker, args=(steps, *counters)), *counters))
         workers[-1][0].start()
     wait_for_progress(workers)
+    cache_checks = check_kernel_caches()
+    next(cache_checks)
     print("ready", flush=True)
     for _ in sys.stdin:
+        next(cache_checks)
         wait_for_progress(workers)
         print(*(f"{longest.value:.2f}" for _, _, longest in workers), flush=True)
         for _, _, longest in workers:
@@ -238,4 +268,8 @@ def main():
     sys.exit(any(process.exitcode for process, _, _ in workers))
 
 
-main()
+try:
+    main()
+except Exception:
+    traceback.print_exc()
+    os.killpg(0, signal.SIGKILL)

@@ -53,6 +53,8 @@ type Server struct {
 	mutex            sync.Mutex
 	connectionCounts map[uint32]int
 	calls            callTable
+	// recordCommand is nil without AuditCommands.
+	recordCommand func(*pb.CommandRecord)
 }
 
 // Call is one control call in progress.
@@ -172,7 +174,7 @@ func (server *Server) serveConnection(ctx context.Context, connection *net.UnixC
 		send(response{Error: fmt.Sprintf("user %d already runs %d commands on this mount", caller.Uid, maxConnectionCount), Errno: syscall.EAGAIN})
 		return
 	}
-	call := &Call{Caller: caller, namespace: server.namespace}
+	call, user := &Call{Caller: caller, namespace: server.namespace}, caller.Uid
 	message, err := server.receiveRequest(connection, call, process, allowOther)
 	if err != nil {
 		send(response{Error: err.Error()})
@@ -190,7 +192,11 @@ func (server *Server) serveConnection(ctx context.Context, connection *net.UnixC
 		interruptHandler()
 	}()
 	final := make(chan response, 1)
-	go func() { final <- buildResponse(server.handlers[message.Method](handlerCtx, call, message.Parameters)) }()
+	go func() {
+		result, err := server.handlers[message.Method](handlerCtx, call, message.Parameters)
+		server.recordCall(call, user, process, message, err)
+		final <- buildResponse(result, err)
+	}()
 
 	sendProgress := func() {
 		if progress := call.progress.Swap(nil); progress != nil {

@@ -119,6 +119,7 @@ func (methods *placement) changeTree(ctx context.Context, call *Call, requested 
 	if err != nil {
 		return result, err
 	}
+	call.resolvedID, call.resolvedPath = top, path
 	// The caller sees another file system there, and the command would change the entries that it covers.
 	if err := call.mount.checkNoNestedMountPoint(path); err != nil {
 		return result, err

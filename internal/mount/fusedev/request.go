@@ -106,6 +106,14 @@ func (request *Request) TruncateOutput(size int) {
 // The handler's result is then ignored, and it must not block again.
 func (request *Request) WriteVector(parts [][]byte) { request.worker.writeReply(0, parts) }
 
+// GetReplyLength returns the length of the reply so far, without its header.
+func (request *Request) GetReplyLength() int {
+	if request.isAnswered {
+		return max(int((*fuse.OutHeader)(unsafe.Pointer(&request.output[0])).Length)-outHeaderSize, 0)
+	}
+	return len(request.output) - outHeaderSize
+}
+
 // IsAnswered reports whether the reply is written. That of a relayed write-back is from the start, and its handler must not block.
 func (request *Request) IsAnswered() bool { return request.isAnswered }
 

@@ -58,6 +58,7 @@ type fileSystem struct {
 	serveOtherXattr     XattrHandler
 	requestCount        atomic.Int64
 	gate                requestGate
+	samples             activitySamples
 }
 
 // request is a FUSE request with the fragment that it addresses.

@@ -60,7 +60,14 @@ func (fs *fileSystem) serveThroughGate(message *fusedev.Request) syscall.Errno {
 	case level == gateClosed, !message.IsPageRead() && !isAuxiliary(message) && !fs.admitPart(message):
 		return fusedev.Postponed
 	}
+	if samples := fs.samples.current.Load(); samples != nil && !message.IsWriteBack() {
+		return fs.serveSampled(message, *samples)
+	}
 	return fs.serveRequest(message)
+}
+
+func isOwnThread(message *fusedev.Request) bool {
+	return message.Pid != 0 && unix.Tgkill(os.Getpid(), int(message.Pid), 0) == nil
 }
 
 func isUnpostponable(message *fusedev.Request) bool {
@@ -69,8 +76,7 @@ func isUnpostponable(message *fusedev.Request) bool {
 
 // isAuxiliary includes RELEASE because a lock request that was admitted waits for the earlier ones.
 func isAuxiliary(message *fusedev.Request) bool {
-	isOwnThread := message.Pid != 0 && unix.Tgkill(os.Getpid(), int(message.Pid), 0) == nil
-	return isUnpostponable(message) || message.Opcode == fusedev.OpRelease || message.Opcode == fusedev.OpReleasedir || isOwnThread
+	return isUnpostponable(message) || message.Opcode == fusedev.OpRelease || message.Opcode == fusedev.OpReleasedir || isOwnThread(message)
 }
 
 // admitPart reports whether message may continue a read or write that the kernel has split. One process must serve all its parts.

@@ -62,6 +62,10 @@ type Connection struct {
 	// history is the latest state of the site that a node has announced, or nil.
 	history atomic.Pointer[pb.SiteHistory]
 
+	// info is sent in each greeting. sampler is nil without DescribeMount.
+	info    *pb.ClientInfo
+	sampler atomic.Pointer[ActivitySampler]
+
 	sessionMutex sync.RWMutex
 	sessions     map[uint64]*Session
 }
@@ -85,7 +89,7 @@ func ConnectAsNode(config *cluster.Config, credentials *pki.Credentials, logger 
 	identity := endpoint.GetIdentity()
 	connection := &Connection{
 		identity: identity, shardCount: config.ShardCount, logger: logger, refusalLogs: rate.NewLimiter(refusalLogsPerSecond, refusalLogsPerSecond),
-		endpoint: endpoint, sessions: map[uint64]*Session{},
+		endpoint: endpoint, sessions: map[uint64]*Session{}, info: newClientInfo(),
 	}
 	connection.endpoint.SetGeneration(config.Generation)
 	connection.config.Store(config)
@@ -101,6 +105,7 @@ func ConnectAsNode(config *cluster.Config, credentials *pki.Credentials, logger 
 	})
 	connection.endpoint.HandleMessages(transport.ServiceShard, pki.RoleNode, connection.receiveMessage)
 	connection.endpoint.HandleMessages(transport.ServiceSiteMap, pki.RoleNode, connection.receiveSiteUpdate)
+	connection.endpoint.HandleCalls(transport.ServiceClient, pki.RoleNode, connection.serveClientQuery)
 	connection.dialNodes()
 	return connection, nil
 }

@@ -80,7 +80,7 @@ func (session *Session) Close() {
 }
 
 func (session *Session) encodeHello() []byte {
-	return encodeMessage(&pb.Message{From: &pb.Address{Site: session.connection.identity.Site, Mount: session.GetMountID()}})
+	return encodeMessage(&pb.Message{From: &pb.Address{Site: session.connection.identity.Site, Mount: session.GetMountID()}, Client: session.connection.info})
 }
 
 // LogRefusal logs, at a limited rate, why a request about id fails with EHOSTUNREACH. ownerSite is

@@ -176,6 +176,7 @@ func (cluster *treeCluster) Call(message *pb.Message) (*pb.Reply, error) {
 }
 
 func (cluster *treeCluster) Mutate(mutation *pb.Mutation) (*pb.Reply, error) {
+	cluster.volume.addAuditPaths(mutation)
 	return cluster.volume.session.MutateWithRecall(cluster.ctx, mutation)
 }
 

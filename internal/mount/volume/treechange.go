@@ -78,6 +78,8 @@ type treeChanger struct {
 	TreeChange
 	// ctx ends at an interruption. sendCtx, which the changes in flight use, ends TreeDrainTimeout later.
 	ctx, sendCtx context.Context
+	// topPath is that of the tree, for the audit log.
+	topPath string
 	// volume is a mount of its own.
 	volume                           *Volume
 	tasks, inspectSlots, changeSlots *semaphore.Weighted
@@ -115,6 +117,9 @@ func (volume *Volume) ChangeTree(ctx context.Context, top uint64, name Name, cha
 		TreeChange: change, ctx: ctx, sendCtx: sendCtx,
 		tasks: semaphore.NewWeighted(maxTreeTaskCount), inspectSlots: semaphore.NewWeighted(maxInspectedCount), changeSlots: semaphore.NewWeighted(maxSentChangeCount),
 		volume: volume.newCommandVolume(),
+	}
+	if changer.topPath = volume.FormatPath(top); name.Directory != 0 {
+		changer.topPath = volume.session.FormatChildPath(name.Directory, name.Name)
 	}
 	defer changer.volume.Close(volume.background) //nolint:errcheck // It has buffered nothing.
 	grants, err := changer.inspectFragments([]uint64{top})

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"errors"
+	"path"
 	"slices"
 	"sync"
 	"syscall"
@@ -23,34 +24,34 @@ type changeBatcher struct {
 }
 
 type changeBatch struct {
-	changes []*pb.BatchedChange
-	// isApplied, which is indexed like changes, and err are set before done is closed.
+	request *pb.ChangeBatch
+	// isApplied, which is indexed like the changes of request, and err are set before done is closed.
 	isApplied []bool
 	err       error
 	done      chan struct{}
 }
 
-// applyChanges returns which of changes the owner has applied. The first caller of a batch sends it.
-func (batcher *changeBatcher) applyChanges(key batchKey, changes []*pb.BatchedChange, send func([]*pb.BatchedChange) (*pb.Reply, error)) (isApplied []bool, err error) {
+// applyChanges returns which of the changes of part the owner has applied. The first caller of a batch sends it.
+func (batcher *changeBatcher) applyChanges(key batchKey, part *pb.ChangeBatch, send func(*pb.ChangeBatch) (*pb.Reply, error)) (isApplied []bool, err error) {
 	batcher.mutex.Lock()
 	batch := batcher.open[key]
-	if batch == nil || len(batch.changes)+len(changes) > fragment.MaxBatchedChangeCount {
-		if batch = (&changeBatch{done: make(chan struct{})}); batcher.open == nil {
+	if batch == nil || len(batch.request.Changes)+len(part.Changes) > fragment.MaxBatchedChangeCount {
+		if batch = (&changeBatch{request: new(pb.ChangeBatch), done: make(chan struct{})}); batcher.open == nil {
 			batcher.open = map[batchKey]*changeBatch{}
 		}
 		batcher.open[key] = batch
 	}
-	offset := len(batch.changes)
-	batch.changes = append(batch.changes, changes...)
+	offset := len(batch.request.Changes)
+	batch.request.Changes, batch.request.Paths = append(batch.request.Changes, part.Changes...), append(batch.request.Paths, part.Paths...)
 	batcher.mutex.Unlock()
 	if offset == 0 {
 		batcher.sendBatch(key, batch, send)
 	}
 	<-batch.done
-	return batch.isApplied[offset : offset+len(changes)], batch.err
+	return batch.isApplied[offset : offset+len(part.Changes)], batch.err
 }
 
-func (batcher *changeBatcher) sendBatch(key batchKey, batch *changeBatch, send func([]*pb.BatchedChange) (*pb.Reply, error)) {
+func (batcher *changeBatcher) sendBatch(key batchKey, batch *changeBatch, send func(*pb.ChangeBatch) (*pb.Reply, error)) {
 	defer close(batch.done)
 	time.Sleep(changeBatchDelay)
 	batcher.mutex.Lock()
@@ -58,8 +59,8 @@ func (batcher *changeBatcher) sendBatch(key batchKey, batch *changeBatch, send f
 		delete(batcher.open, key)
 	}
 	batcher.mutex.Unlock()
-	reply, err := send(batch.changes)
-	if batch.isApplied = make([]bool, len(batch.changes)); !errors.Is(err, syscall.ESTALE) { // That is about the first fragment only.
+	reply, err := send(batch.request)
+	if batch.isApplied = make([]bool, len(batch.request.Changes)); !errors.Is(err, syscall.ESTALE) { // That is about the first fragment only.
 		batch.err = err
 	}
 	for _, index := range reply.GetTree().GetAppliedChanges() {
@@ -76,20 +77,21 @@ func (changer *treeChanger) acquireChangeSlots(changeCount int) (release func(),
 	return func() { changer.changeSlots.Release(weight) }, nil
 }
 
-func (changer *treeChanger) sendChanges(changes []*pb.BatchedChange) (*pb.Reply, error) {
-	release, err := changer.acquireChangeSlots(len(changes))
+func (changer *treeChanger) sendChanges(batch *pb.ChangeBatch) (*pb.Reply, error) {
+	release, err := changer.acquireChangeSlots(len(batch.Changes))
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	request := &pb.TreeRequest{Credentials: changer.Caller, Kind: &pb.TreeRequest_ChangeBatch{ChangeBatch: &pb.ChangeBatch{Changes: changes}}}
-	return changer.volume.session.Call(changer.sendCtx, &pb.Message{Fragment: changes[0].Fragment, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_TreeRequest{TreeRequest: request}})
+	request := &pb.TreeRequest{Credentials: changer.Caller, Kind: &pb.TreeRequest_ChangeBatch{ChangeBatch: batch}}
+	return changer.volume.session.Call(changer.sendCtx, &pb.Message{Fragment: batch.Changes[0].Fragment, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_TreeRequest{TreeRequest: request}})
 }
 
 // changeEntries changes entries, which have one shard and one owner, in a batch, and then each that the batch has skipped by itself.
 func (changer *treeChanger) changeEntries(entries []*treeEntry) (isComplete bool) {
-	changes := make([]*pb.BatchedChange, len(entries))
+	changes, paths := make([]*pb.BatchedChange, len(entries)), make([][]byte, len(entries))
 	for index, entry := range entries {
+		paths[index] = changer.getFullPath(entry)
 		changes[index] = &pb.BatchedChange{Fragment: entry.Inode.Id, Version: entry.Inode.Version}
 		if changer.isRemoval() {
 			changes[index].Kind = &pb.BatchedChange_Removed{Removed: &pb.ParentLink{Directory: entry.directory, Name: entry.name}}
@@ -97,7 +99,7 @@ func (changer *treeChanger) changeEntries(entries []*treeEntry) (isComplete bool
 			changes[index].Kind = &pb.BatchedChange_SetAttributes{SetAttributes: changer.buildAttributes(entry.Inode)}
 		}
 	}
-	isApplied, err := changer.batches.applyChanges(batchKey{fragment.GetShard(changes[0].Fragment), entries[0].OwnerSite}, changes, changer.sendChanges)
+	isApplied, err := changer.batches.applyChanges(batchKey{fragment.GetShard(changes[0].Fragment), entries[0].OwnerSite}, &pb.ChangeBatch{Changes: changes, Paths: paths}, changer.sendChanges)
 	var group taskGroup
 	var applied []*treeEntry
 	for index, entry := range entries {
@@ -144,7 +146,7 @@ func (changer *treeChanger) mutateEntry(entry *treeEntry) (isComplete bool) {
 // the removal of its directory fails.
 func (changer *treeChanger) removeEntry(entry *treeEntry) error {
 	remove := &pb.Remove{Directory: entry.directory, Entry: &pb.Entry{Name: entry.name, Child: entry.Inode.Id, FileType: entry.Inode.Mode & syscall.S_IFMT}}
-	return changer.sendMutation(&pb.Mutation{Credentials: state.ClaimOwnership(changer.Caller, entry.Inode), Kind: &pb.Mutation_Remove{Remove: remove}})
+	return changer.sendMutation(entry, &pb.Mutation{Credentials: state.ClaimOwnership(changer.Caller, entry.Inode), Kind: &pb.Mutation_Remove{Remove: remove}})
 }
 
 // setEntryAttributes follows a batch that has skipped entry, or whose first copy has changed it and lost its reply. A mode
@@ -161,16 +163,20 @@ func (changer *treeChanger) setEntryAttributes(entry *treeEntry) error {
 	if change.Mode != nil && !slices.Contains([]uint32{entry.Inode.Mode & permissionMask, change.GetMode()}, current.Inode.Mode&permissionMask) {
 		change = changer.buildAttributes(current.Inode)
 	}
-	return changer.sendMutation(newUpdate(changer.Caller, &pb.Operation{Fragment: entry.Inode.Id, Kind: &pb.Operation_SetAttributes{SetAttributes: change}}))
+	return changer.sendMutation(entry, newUpdate(changer.Caller, &pb.Operation{Fragment: entry.Inode.Id, Kind: &pb.Operation_SetAttributes{SetAttributes: change}}))
 }
 
-func (changer *treeChanger) sendMutation(mutation *pb.Mutation) error {
+func (changer *treeChanger) getFullPath(entry *treeEntry) []byte {
+	return []byte(path.Join(changer.topPath, entry.path))
+}
+
+func (changer *treeChanger) sendMutation(entry *treeEntry, mutation *pb.Mutation) error {
 	release, err := changer.acquireChangeSlots(1)
 	if err != nil {
 		return err
 	}
 	defer release()
-	mutation.IsTreeChange = true
+	mutation.IsTreeChange, mutation.Audit = true, &pb.AuditStamp{Path: changer.getFullPath(entry)}
 	_, err = changer.volume.session.MutateWithRecall(changer.sendCtx, mutation)
 	return err
 }

@@ -58,6 +58,8 @@ type Config struct {
 	WriteBackPages func(file uint64, stopFills func()) error
 	// ListReferenced returns those of orphans that the application refers to without a handle.
 	ListReferenced func(orphans []uint64) []uint64
+	// FindPath is that of holder.Session.
+	FindPath func(id uint64) (path string, isKnown bool)
 	// GetProcess returns the process of a thread of prefetch.WithThread and its parent, or zeros.
 	GetProcess func(thread uint32) (process, parent uint32)
 	// MetadataCacheBytes bounds the cached inodes, entries and inline content.
@@ -151,6 +153,7 @@ func newVolume(config Config, inherited *pb.SessionState) *Volume {
 	} else {
 		volume.session = config.Connection.InheritSession(inherited, handler, config.MetadataCacheBytes)
 	}
+	volume.session.FindPath = config.FindPath
 	volume.prefetcher = prefetch.New(prefetchSource{volume}, prefetch.Config{
 		Site: volume.GetSite(), MetadataCacheBytes: config.MetadataCacheBytes, BlockCacheBytes: config.BlockCacheBytes,
 		NameReplayer: volume.newNameReplayer(),
@@ -271,6 +274,7 @@ func (volume *Volume) sendMutation(ctx context.Context, mutation *pb.Mutation) (
 			return nil, session.ErrClosed
 		}
 	}
+	volume.addAuditPaths(mutation)
 	changes, sentAt := volume.describeChanges(mutation), clock.Now()
 	reply, err := volume.callSession(ctx, mutation)
 	if err == nil {

@@ -53,6 +53,9 @@ type Config struct {
 
 // Session is one mount's requests and leases. It is safe for concurrent use.
 type Session struct {
+	// FindPath may be set before the first use. It returns the path of a fragment other than the root from another source than the cache.
+	FindPath func(id uint64) (path string, isKnown bool)
+
 	env        Environment
 	handler    Handler
 	address    *pb.Address
@@ -151,6 +154,16 @@ func (session *Session) ReportExit(ctx context.Context) {
 // GetMountID returns the ID that names this session in write leases, locks and extents.
 func (session *Session) GetMountID() uint64 { return session.address.Mount }
 
+// GetRequestCount returns the number of requests so far, without heartbeats and repetitions.
+func (session *Session) GetRequestCount() (count uint64) {
+	for shard := range session.iterateShards {
+		shard.mutex.Lock()
+		count += shard.requestCount
+		shard.mutex.Unlock()
+	}
+	return count
+}
+
 // getShard returns the shard of id. An ID of a shard that does not exist maps to one that rejects it.
 func (session *Session) getShard(id uint64) *shard {
 	return session.getShardByNumber(fragment.GetShard(id) % uint32(len(session.shards)))
@@ -211,13 +224,13 @@ func (session *Session) checkReply(id uint64, reply *pb.Reply, err error) (*pb.R
 }
 
 // FormatPath returns the last known path of id, for logs. It starts with an ID instead of "/" if
-// an ancestor is not cached.
+// an ancestor is not cached, and FindPath does not know it either.
 func (session *Session) FormatPath(id uint64) string {
 	var names []string
 	for id != fragment.RootID {
 		inode, _ := session.GetRetained(id)
 		if len(inode.GetLinks()) == 0 || len(names) == MaxPathDepth {
-			names = append(names, fragment.Format(id))
+			names = append(names, session.formatUncached(id))
 			break
 		}
 		names, id = append(names, string(inode.Links[0].Name)), inode.Links[0].Directory
@@ -227,6 +240,15 @@ func (session *Session) FormatPath(id uint64) string {
 		return "/" + strings.Join(names, "/")
 	}
 	return strings.Join(names, "/")
+}
+
+func (session *Session) formatUncached(id uint64) string {
+	if session.FindPath != nil {
+		if path, isKnown := session.FindPath(id); isKnown {
+			return path
+		}
+	}
+	return fragment.Format(id)
 }
 
 // FormatChildPath is FormatPath for a name in directory.

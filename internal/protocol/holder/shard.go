@@ -49,7 +49,9 @@ type shard struct {
 	isUnreachable bool
 	// lastRequest is the latest use that needed a request.
 	lastUse, lastRequest clock.Instant
-	reloadPauseEnd       clock.Instant
+	// requestCount counts the admitted requests.
+	requestCount   uint64
+	reloadPauseEnd clock.Instant
 	// lastHeartbeat is when the timers last sent one.
 	lastHeartbeat clock.Instant
 	// queryCount counts the calls of Read, and missCount those that waited for a request.
@@ -164,6 +166,7 @@ func (shard *shard) admitRequest(pending *request) (leader uint32, isAdmitted bo
 		return 0, false
 	}
 	pending.admittedAt = now
+	shard.requestCount++
 	shard.recordSendLocked(pending, now)
 	shard.requests[pending.message.RequestId] = pending
 	shard.expectAnswerLocked(now)

@@ -40,6 +40,9 @@ func (executor *executor) serveChangeBatch(request *pb.Message) *pb.Reply {
 	for _, index := range executor.proposeCommand(&pb.Command{Kind: &pb.Command_ApplyChanges{ApplyChanges: command}}).AppliedChanges {
 		reply.Tree.AppliedChanges = append(reply.Tree.AppliedChanges, indices[index])
 	}
+	if record := executor.config.RecordBatch; record != nil {
+		record(request, reply.Tree.AppliedChanges)
+	}
 	return reply
 }
 

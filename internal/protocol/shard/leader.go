@@ -103,6 +103,10 @@ type Config struct {
 	// the placement policy prevents, and makes shared fragments bounce between sites, so it is never
 	// right in production. See journal/placement.md.
 	MovesOnAccess bool
+	// RecordMutation gets each committed mutation for which fragment.IsAudited, also a repeated one. RecordBatch gets each
+	// pb.ChangeBatch with the indices of its committed changes. Both may be nil, and must not block.
+	RecordMutation func(mutation *pb.Mutation)
+	RecordBatch    func(request *pb.Message, appliedIndices []uint32)
 }
 
 // Status holds a Leader's gauges, and its counters since the start of the term.

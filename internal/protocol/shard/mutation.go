@@ -97,6 +97,9 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 	if failure != nil {
 		return failure
 	}
+	if record := server.config.RecordMutation; record != nil && result.Code == pb.Code_CODE_OK && fragment.IsAudited(mutation) {
+		record(mutation)
+	}
 	if lock := getRequestedLock(run); lock != nil && result.Errno == syscall.EAGAIN {
 		server.locks.watchLockHolders(request.Fragment, lock, mutation.Mount)
 	} else if lock.GetType() != pb.LockType_LOCK_TYPE_UNLOCK {

@@ -167,7 +167,7 @@ func (proxy *siteCache) serveProxyMutation(request *pb.Message) *pb.Reply {
 	}
 	mutation := &pb.Mutation{
 		Mount: original.Mount, Site: original.Site, Sequence: original.Sequence, Floor: original.Floor, Abandoned: original.Abandoned,
-		Credentials: original.Credentials, Kind: original.Kind, KeptElsewhere: original.KeptElsewhere, IsTreeChange: original.IsTreeChange,
+		Credentials: original.Credentials, Kind: original.Kind, KeptElsewhere: original.KeptElsewhere, IsTreeChange: original.IsTreeChange, Audit: original.Audit,
 	}
 	if keepsLeases {
 		mutation.Kept, mutation.Released = proxy.cache.BeginMutation(mutation, proxy.env.Now()), proxy.cache.ReleaseLeases(listChangedParts(mutation))

@@ -101,6 +101,9 @@ type AdminRequest struct {
 	//	*AdminRequest_BlockSites
 	//	*AdminRequest_ReportTraffic
 	//	*AdminRequest_SummarizeTraffic
+	//	*AdminRequest_ListClients
+	//	*AdminRequest_ReadAudit
+	//	*AdminRequest_RecordCommand
 	Kind          isAdminRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -265,6 +268,33 @@ func (x *AdminRequest) GetSummarizeTraffic() bool {
 	return false
 }
 
+func (x *AdminRequest) GetListClients() *ListClients {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_ListClients); ok {
+			return x.ListClients
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetReadAudit() *ReadAudit {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_ReadAudit); ok {
+			return x.ReadAudit
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetRecordCommand() *CommandRecord {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_RecordCommand); ok {
+			return x.RecordCommand
+		}
+	}
+	return nil
+}
+
 type isAdminRequest_Kind interface {
 	isAdminRequest_Kind()
 }
@@ -325,6 +355,20 @@ type AdminRequest_SummarizeTraffic struct {
 	SummarizeTraffic bool `protobuf:"varint,31,opt,name=summarize_traffic,json=summarizeTraffic,proto3,oneof"`
 }
 
+type AdminRequest_ListClients struct {
+	ListClients *ListClients `protobuf:"bytes,270,opt,name=list_clients,json=listClients,proto3,oneof"`
+}
+
+type AdminRequest_ReadAudit struct {
+	// read_audit needs node.
+	ReadAudit *ReadAudit `protobuf:"bytes,271,opt,name=read_audit,json=readAudit,proto3,oneof"`
+}
+
+type AdminRequest_RecordCommand struct {
+	// record_command adds to the audit log of the node that receives it.
+	RecordCommand *CommandRecord `protobuf:"bytes,272,opt,name=record_command,json=recordCommand,proto3,oneof"`
+}
+
 func (*AdminRequest_Query) isAdminRequest_Kind() {}
 
 func (*AdminRequest_ChangeMembership) isAdminRequest_Kind() {}
@@ -348,6 +392,12 @@ func (*AdminRequest_BlockSites) isAdminRequest_Kind() {}
 func (*AdminRequest_ReportTraffic) isAdminRequest_Kind() {}
 
 func (*AdminRequest_SummarizeTraffic) isAdminRequest_Kind() {}
+
+func (*AdminRequest_ListClients) isAdminRequest_Kind() {}
+
+func (*AdminRequest_ReadAudit) isAdminRequest_Kind() {}
+
+func (*AdminRequest_RecordCommand) isAdminRequest_Kind() {}
 
 // ShardRecovery is refused unless the site map has the removed sites that recover names.
 type ShardRecovery struct {
@@ -424,6 +474,8 @@ type AdminResponse struct {
 	BlockId        uint64          `protobuf:"fixed64,20,opt,name=block_id,json=blockId,proto3" json:"block_id,omitempty"`
 	TrafficByPath  []*TrafficShare `protobuf:"bytes,30,rep,name=traffic_by_path,json=trafficByPath,proto3" json:"traffic_by_path,omitempty"`
 	TrafficByMount []*TrafficShare `protobuf:"bytes,31,rep,name=traffic_by_mount,json=trafficByMount,proto3" json:"traffic_by_mount,omitempty"`
+	Clients        []*ClientStatus `protobuf:"bytes,270,rep,name=clients,proto3" json:"clients,omitempty"`
+	AuditPage      *AuditPage      `protobuf:"bytes,271,opt,name=audit_page,json=auditPage,proto3" json:"audit_page,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -552,6 +604,20 @@ func (x *AdminResponse) GetTrafficByPath() []*TrafficShare {
 func (x *AdminResponse) GetTrafficByMount() []*TrafficShare {
 	if x != nil {
 		return x.TrafficByMount
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetClients() []*ClientStatus {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetAuditPage() *AuditPage {
+	if x != nil {
+		return x.AuditPage
 	}
 	return nil
 }
@@ -1424,8 +1490,8 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\x06roamfs\x1a\fformat.proto\x1a\n" +
-	"fsck.proto\x1a\fhealth.proto\x1a\x10protection.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xa8\x05\n" +
+	"\vadmin.proto\x12\x06roamfs\x1a\rclients.proto\x1a\fformat.proto\x1a\n" +
+	"fsck.proto\x1a\fhealth.proto\x1a\x10protection.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xd9\x06\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12*\n" +
@@ -1442,11 +1508,15 @@ const file_admin_proto_rawDesc = "" +
 	"\vblock_sites\x18\x14 \x01(\aH\x00R\n" +
 	"blockSites\x12>\n" +
 	"\x0ereport_traffic\x18\x1e \x01(\v2\x15.roamfs.TrafficReportH\x00R\rreportTraffic\x12-\n" +
-	"\x11summarize_traffic\x18\x1f \x01(\bH\x00R\x10summarizeTrafficB\x06\n" +
+	"\x11summarize_traffic\x18\x1f \x01(\bH\x00R\x10summarizeTraffic\x129\n" +
+	"\flist_clients\x18\x8e\x02 \x01(\v2\x13.roamfs.ListClientsH\x00R\vlistClients\x123\n" +
+	"\n" +
+	"read_audit\x18\x8f\x02 \x01(\v2\x11.roamfs.ReadAuditH\x00R\treadAudit\x12?\n" +
+	"\x0erecord_command\x18\x90\x02 \x01(\v2\x15.roamfs.CommandRecordH\x00R\rrecordCommandB\x06\n" +
 	"\x04kind\"P\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
-	"\arecover\x18\x02 \x01(\v2\x0f.roamfs.RecoverR\arecover\"\xac\x05\n" +
+	"\arecover\x18\x02 \x01(\v2\x0f.roamfs.RecoverR\arecover\"\x90\x06\n" +
 	"\rAdminResponse\x12,\n" +
 	"\bcapacity\x18\x01 \x01(\v2\x10.roamfs.CapacityR\bcapacity\x12!\n" +
 	"\x03map\x18\x02 \x01(\v2\x0f.roamfs.SiteMapR\x03map\x12(\n" +
@@ -1461,7 +1531,10 @@ const file_admin_proto_rawDesc = "" +
 	"\ahistory\x18\x13 \x01(\v2\x13.roamfs.SiteHistoryR\ahistory\x12\x19\n" +
 	"\bblock_id\x18\x14 \x01(\x06R\ablockId\x12<\n" +
 	"\x0ftraffic_by_path\x18\x1e \x03(\v2\x14.roamfs.TrafficShareR\rtrafficByPath\x12>\n" +
-	"\x10traffic_by_mount\x18\x1f \x03(\v2\x14.roamfs.TrafficShareR\x0etrafficByMount\"r\n" +
+	"\x10traffic_by_mount\x18\x1f \x03(\v2\x14.roamfs.TrafficShareR\x0etrafficByMount\x12/\n" +
+	"\aclients\x18\x8e\x02 \x03(\v2\x14.roamfs.ClientStatusR\aclients\x121\n" +
+	"\n" +
+	"audit_page\x18\x8f\x02 \x01(\v2\x11.roamfs.AuditPageR\tauditPage\"r\n" +
 	"\rTrafficReport\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1d\n" +
 	"\n" +
@@ -1591,18 +1664,23 @@ var file_admin_proto_goTypes = []any{
 	(*FsckRead)(nil),          // 14: roamfs.FsckRead
 	(*FsckInspect)(nil),       // 15: roamfs.FsckInspect
 	(*SiteReport)(nil),        // 16: roamfs.SiteReport
-	(*Recover)(nil),           // 17: roamfs.Recover
-	(*Capacity)(nil),          // 18: roamfs.Capacity
-	(*SiteMap)(nil),           // 19: roamfs.SiteMap
-	(*FsckPage)(nil),          // 20: roamfs.FsckPage
-	(*FsckReplicaCounts)(nil), // 21: roamfs.FsckReplicaCounts
-	(*FsckDigest)(nil),        // 22: roamfs.FsckDigest
-	(*SitePosition)(nil),      // 23: roamfs.SitePosition
-	(*RecoveryReply)(nil),     // 24: roamfs.RecoveryReply
-	(*SiteHistory)(nil),       // 25: roamfs.SiteHistory
-	(*Degradation)(nil),       // 26: roamfs.Degradation
-	(*NodeVersion)(nil),       // 27: roamfs.NodeVersion
-	(*ProtectionStatus)(nil),  // 28: roamfs.ProtectionStatus
+	(*ListClients)(nil),       // 17: roamfs.ListClients
+	(*ReadAudit)(nil),         // 18: roamfs.ReadAudit
+	(*CommandRecord)(nil),     // 19: roamfs.CommandRecord
+	(*Recover)(nil),           // 20: roamfs.Recover
+	(*Capacity)(nil),          // 21: roamfs.Capacity
+	(*SiteMap)(nil),           // 22: roamfs.SiteMap
+	(*FsckPage)(nil),          // 23: roamfs.FsckPage
+	(*FsckReplicaCounts)(nil), // 24: roamfs.FsckReplicaCounts
+	(*FsckDigest)(nil),        // 25: roamfs.FsckDigest
+	(*SitePosition)(nil),      // 26: roamfs.SitePosition
+	(*RecoveryReply)(nil),     // 27: roamfs.RecoveryReply
+	(*SiteHistory)(nil),       // 28: roamfs.SiteHistory
+	(*ClientStatus)(nil),      // 29: roamfs.ClientStatus
+	(*AuditPage)(nil),         // 30: roamfs.AuditPage
+	(*Degradation)(nil),       // 31: roamfs.Degradation
+	(*NodeVersion)(nil),       // 32: roamfs.NodeVersion
+	(*ProtectionStatus)(nil),  // 33: roamfs.ProtectionStatus
 }
 var file_admin_proto_depIdxs = []int32{
 	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
@@ -1612,34 +1690,39 @@ var file_admin_proto_depIdxs = []int32{
 	16, // 4: roamfs.AdminRequest.report_history:type_name -> roamfs.SiteReport
 	2,  // 5: roamfs.AdminRequest.recover_shard:type_name -> roamfs.ShardRecovery
 	4,  // 6: roamfs.AdminRequest.report_traffic:type_name -> roamfs.TrafficReport
-	17, // 7: roamfs.ShardRecovery.recover:type_name -> roamfs.Recover
-	18, // 8: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
-	19, // 9: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
-	6,  // 10: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
-	20, // 11: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
-	21, // 12: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
-	22, // 13: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
-	23, // 14: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
-	24, // 15: roamfs.AdminResponse.recovery:type_name -> roamfs.RecoveryReply
-	25, // 16: roamfs.AdminResponse.history:type_name -> roamfs.SiteHistory
-	5,  // 17: roamfs.AdminResponse.traffic_by_path:type_name -> roamfs.TrafficShare
-	5,  // 18: roamfs.AdminResponse.traffic_by_mount:type_name -> roamfs.TrafficShare
-	5,  // 19: roamfs.TrafficReport.shares:type_name -> roamfs.TrafficShare
-	18, // 20: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
-	9,  // 21: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
-	12, // 22: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
-	8,  // 23: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
-	26, // 24: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
-	11, // 25: roamfs.NodeStatus.mobility:type_name -> roamfs.MobilityCounters
-	27, // 26: roamfs.NodeStatus.version:type_name -> roamfs.NodeVersion
-	7,  // 27: roamfs.NodeStatus.disks:type_name -> roamfs.DiskStatus
-	28, // 28: roamfs.NodeStatus.protections:type_name -> roamfs.ProtectionStatus
-	10, // 29: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	17, // 7: roamfs.AdminRequest.list_clients:type_name -> roamfs.ListClients
+	18, // 8: roamfs.AdminRequest.read_audit:type_name -> roamfs.ReadAudit
+	19, // 9: roamfs.AdminRequest.record_command:type_name -> roamfs.CommandRecord
+	20, // 10: roamfs.ShardRecovery.recover:type_name -> roamfs.Recover
+	21, // 11: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
+	22, // 12: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
+	6,  // 13: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
+	23, // 14: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
+	24, // 15: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
+	25, // 16: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
+	26, // 17: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
+	27, // 18: roamfs.AdminResponse.recovery:type_name -> roamfs.RecoveryReply
+	28, // 19: roamfs.AdminResponse.history:type_name -> roamfs.SiteHistory
+	5,  // 20: roamfs.AdminResponse.traffic_by_path:type_name -> roamfs.TrafficShare
+	5,  // 21: roamfs.AdminResponse.traffic_by_mount:type_name -> roamfs.TrafficShare
+	29, // 22: roamfs.AdminResponse.clients:type_name -> roamfs.ClientStatus
+	30, // 23: roamfs.AdminResponse.audit_page:type_name -> roamfs.AuditPage
+	5,  // 24: roamfs.TrafficReport.shares:type_name -> roamfs.TrafficShare
+	21, // 25: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
+	9,  // 26: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
+	12, // 27: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
+	8,  // 28: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
+	31, // 29: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
+	11, // 30: roamfs.NodeStatus.mobility:type_name -> roamfs.MobilityCounters
+	32, // 31: roamfs.NodeStatus.version:type_name -> roamfs.NodeVersion
+	7,  // 32: roamfs.NodeStatus.disks:type_name -> roamfs.DiskStatus
+	33, // 33: roamfs.NodeStatus.protections:type_name -> roamfs.ProtectionStatus
+	10, // 34: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1647,6 +1730,7 @@ func file_admin_proto_init() {
 	if File_admin_proto != nil {
 		return
 	}
+	file_clients_proto_init()
 	file_format_proto_init()
 	file_fsck_proto_init()
 	file_health_proto_init()
@@ -1666,6 +1750,9 @@ func file_admin_proto_init() {
 		(*AdminRequest_BlockSites)(nil),
 		(*AdminRequest_ReportTraffic)(nil),
 		(*AdminRequest_SummarizeTraffic)(nil),
+		(*AdminRequest_ListClients)(nil),
+		(*AdminRequest_ReadAudit)(nil),
+		(*AdminRequest_RecordCommand)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -364,6 +364,8 @@ type Message struct {
 	Compressed []byte `protobuf:"bytes,111,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	// format is the one that the sender knows to be active, as format.Version.Encode gives it.
 	Format uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
+	// client is present only in a mount's greeting, which has no body.
+	Client *ClientInfo `protobuf:"bytes,270,opt,name=client,proto3" json:"client,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Reply
@@ -518,6 +520,13 @@ func (x *Message) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *Message) GetClient() *ClientInfo {
+	if x != nil {
+		return x.Client
+	}
+	return nil
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -2050,6 +2059,8 @@ type Mutation struct {
 	Released []*LeaseSerial `protobuf:"bytes,70,rep,name=released,proto3" json:"released,omitempty"`
 	// is_tree_change marks a part of a recursive command, which counts nothing towards a move.
 	IsTreeChange bool `protobuf:"varint,120,opt,name=is_tree_change,json=isTreeChange,proto3" json:"is_tree_change,omitempty"`
+	// audit is present if fragment.IsAudited. No log entry has it.
+	Audit *AuditStamp `protobuf:"bytes,270,opt,name=audit,proto3" json:"audit,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Mutation_Create
@@ -2161,6 +2172,13 @@ func (x *Mutation) GetIsTreeChange() bool {
 		return x.IsTreeChange
 	}
 	return false
+}
+
+func (x *Mutation) GetAudit() *AuditStamp {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
 }
 
 func (x *Mutation) GetKind() isMutation_Kind {
@@ -5646,13 +5664,13 @@ var File_message_proto protoreflect.FileDescriptor
 
 const file_message_proto_rawDesc = "" +
 	"\n" +
-	"\rmessage.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
+	"\rmessage.proto\x12\x06roamfs\x1a\rclients.proto\x1a\x0efragment.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
 	"seal.proto\x1a\ftotals.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"]\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\x8e\x11\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xbb\x11\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -5671,7 +5689,8 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"compressed\x18o \x01(\fR\n" +
 	"compressed\x12\x17\n" +
-	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12%\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12+\n" +
+	"\x06client\x18\x8e\x02 \x01(\v2\x12.roamfs.ClientInfoR\x06client\x12%\n" +
 	"\x05reply\x18\x10 \x01(\v2\r.roamfs.ReplyH\x00R\x05reply\x12\"\n" +
 	"\x04read\x18\x11 \x01(\v2\f.roamfs.ReadH\x00R\x04read\x12.\n" +
 	"\bmutation\x18\x12 \x01(\v2\x10.roamfs.MutationH\x00R\bmutation\x121\n" +
@@ -5819,7 +5838,7 @@ const file_message_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12!\n" +
 	"\fdata_version\x18\x02 \x01(\x04R\vdataVersion\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\rR\x06length\"\x8e\x05\n" +
+	"\x06length\x18\x04 \x01(\rR\x06length\"\xb9\x05\n" +
 	"\bMutation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -5830,7 +5849,8 @@ const file_message_proto_rawDesc = "" +
 	"\tabandoned\x18\a \x01(\v2\x11.roamfs.AbandonedR\tabandoned\x12:\n" +
 	"\x0ekept_elsewhere\x18\r \x03(\v2\x13.roamfs.LeaseSerialR\rkeptElsewhere\x12/\n" +
 	"\breleased\x18F \x03(\v2\x13.roamfs.LeaseSerialR\breleased\x12$\n" +
-	"\x0eis_tree_change\x18x \x01(\bR\fisTreeChange\x12(\n" +
+	"\x0eis_tree_change\x18x \x01(\bR\fisTreeChange\x12)\n" +
+	"\x05audit\x18\x8e\x02 \x01(\v2\x12.roamfs.AuditStampR\x05audit\x12(\n" +
 	"\x06create\x18\b \x01(\v2\x0e.roamfs.CreateH\x00R\x06create\x12\"\n" +
 	"\x04link\x18\t \x01(\v2\f.roamfs.LinkH\x00R\x04link\x12(\n" +
 	"\x06remove\x18\n" +
@@ -6203,162 +6223,166 @@ var file_message_proto_goTypes = []any{
 	(*FindChildren)(nil),     // 57: roamfs.FindChildren
 	(*ChildLink)(nil),        // 58: roamfs.ChildLink
 	(*Pointer)(nil),          // 59: roamfs.Pointer
-	(*Load)(nil),             // 60: roamfs.Load
-	(*StoredWorkingSet)(nil), // 61: roamfs.StoredWorkingSet
-	(*TrashRequest)(nil),     // 62: roamfs.TrashRequest
-	(*TotalsRequest)(nil),    // 63: roamfs.TotalsRequest
-	(*Resolve)(nil),          // 64: roamfs.Resolve
-	(*SetPin)(nil),           // 65: roamfs.SetPin
-	(*Push)(nil),             // 66: roamfs.Push
-	(*Recover)(nil),          // 67: roamfs.Recover
-	(*LinkEstimate)(nil),     // 68: roamfs.LinkEstimate
-	(*TreeReply)(nil),        // 69: roamfs.TreeReply
-	(*RecoveryReply)(nil),    // 70: roamfs.RecoveryReply
-	(*Entry)(nil),            // 71: roamfs.Entry
-	(*TrashReply)(nil),       // 72: roamfs.TrashReply
-	(*TotalsReply)(nil),      // 73: roamfs.TotalsReply
-	(*Inode)(nil),            // 74: roamfs.Inode
-	(*SlicePatch)(nil),       // 75: roamfs.SlicePatch
-	(*Operation)(nil),        // 76: roamfs.Operation
-	(*CommitWrite)(nil),      // 77: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 78: roamfs.SetAttributes
-	(*Seal)(nil),             // 79: roamfs.Seal
-	(*FreezeTree)(nil),       // 80: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 81: roamfs.AddReferences
-	(*CaptureTree)(nil),      // 82: roamfs.CaptureTree
-	(*ChangeBatch)(nil),      // 83: roamfs.ChangeBatch
-	(*DetachChildren)(nil),   // 84: roamfs.DetachChildren
-	(*Lock)(nil),             // 85: roamfs.Lock
-	(*Extent)(nil),           // 86: roamfs.Extent
-	(*TransactionID)(nil),    // 87: roamfs.TransactionID
-	(*ParentLink)(nil),       // 88: roamfs.ParentLink
+	(*ClientInfo)(nil),       // 60: roamfs.ClientInfo
+	(*Load)(nil),             // 61: roamfs.Load
+	(*StoredWorkingSet)(nil), // 62: roamfs.StoredWorkingSet
+	(*TrashRequest)(nil),     // 63: roamfs.TrashRequest
+	(*TotalsRequest)(nil),    // 64: roamfs.TotalsRequest
+	(*Resolve)(nil),          // 65: roamfs.Resolve
+	(*SetPin)(nil),           // 66: roamfs.SetPin
+	(*Push)(nil),             // 67: roamfs.Push
+	(*Recover)(nil),          // 68: roamfs.Recover
+	(*LinkEstimate)(nil),     // 69: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 70: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 71: roamfs.RecoveryReply
+	(*Entry)(nil),            // 72: roamfs.Entry
+	(*TrashReply)(nil),       // 73: roamfs.TrashReply
+	(*TotalsReply)(nil),      // 74: roamfs.TotalsReply
+	(*Inode)(nil),            // 75: roamfs.Inode
+	(*SlicePatch)(nil),       // 76: roamfs.SlicePatch
+	(*AuditStamp)(nil),       // 77: roamfs.AuditStamp
+	(*Operation)(nil),        // 78: roamfs.Operation
+	(*CommitWrite)(nil),      // 79: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 80: roamfs.SetAttributes
+	(*Seal)(nil),             // 81: roamfs.Seal
+	(*FreezeTree)(nil),       // 82: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 83: roamfs.AddReferences
+	(*CaptureTree)(nil),      // 84: roamfs.CaptureTree
+	(*ChangeBatch)(nil),      // 85: roamfs.ChangeBatch
+	(*DetachChildren)(nil),   // 86: roamfs.DetachChildren
+	(*Lock)(nil),             // 87: roamfs.Lock
+	(*Extent)(nil),           // 88: roamfs.Extent
+	(*TransactionID)(nil),    // 89: roamfs.TransactionID
+	(*ParentLink)(nil),       // 90: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	4,   // 0: roamfs.Message.from:type_name -> roamfs.Address
 	4,   // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,   // 2: roamfs.Message.class:type_name -> roamfs.Class
 	59,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
-	6,   // 4: roamfs.Message.reply:type_name -> roamfs.Reply
-	9,   // 5: roamfs.Message.read:type_name -> roamfs.Read
-	12,  // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
-	24,  // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
-	32,  // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
-	35,  // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
-	36,  // 10: roamfs.Message.move:type_name -> roamfs.Move
-	60,  // 11: roamfs.Message.load:type_name -> roamfs.Load
-	61,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
-	11,  // 13: roamfs.Message.read_page:type_name -> roamfs.ReadPage
-	62,  // 14: roamfs.Message.trash:type_name -> roamfs.TrashRequest
-	63,  // 15: roamfs.Message.totals:type_name -> roamfs.TotalsRequest
-	25,  // 16: roamfs.Message.node_heartbeat:type_name -> roamfs.NodeHeartbeat
-	27,  // 17: roamfs.Message.node_renewal:type_name -> roamfs.NodeRenewal
-	31,  // 18: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	33,  // 19: roamfs.Message.probe:type_name -> roamfs.Probe
-	42,  // 20: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	45,  // 21: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	64,  // 22: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	46,  // 23: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	47,  // 24: roamfs.Message.stage:type_name -> roamfs.Stage
-	51,  // 25: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	54,  // 26: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	55,  // 27: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	56,  // 28: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
-	57,  // 29: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	65,  // 30: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	66,  // 31: roamfs.Message.push:type_name -> roamfs.Push
-	34,  // 32: roamfs.Message.find_references:type_name -> roamfs.FindReferences
-	19,  // 33: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	48,  // 34: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
-	50,  // 35: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
-	41,  // 36: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
-	67,  // 37: roamfs.Message.recover:type_name -> roamfs.Recover
-	1,   // 38: roamfs.Reply.code:type_name -> roamfs.Code
-	59,  // 39: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	10,  // 40: roamfs.Reply.grants:type_name -> roamfs.Grant
-	29,  // 41: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	3,   // 42: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	59,  // 43: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	58,  // 44: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	68,  // 45: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
-	61,  // 46: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
-	8,   // 47: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	7,   // 48: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	69,  // 49: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	70,  // 50: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	71,  // 51: roamfs.Reply.entries:type_name -> roamfs.Entry
-	10,  // 52: roamfs.Reply.descendants:type_name -> roamfs.Grant
-	38,  // 53: roamfs.Reply.takeover:type_name -> roamfs.TakeoverResult
-	64,  // 54: roamfs.Reply.resolve:type_name -> roamfs.Resolve
-	72,  // 55: roamfs.Reply.trash:type_name -> roamfs.TrashReply
-	73,  // 56: roamfs.Reply.totals:type_name -> roamfs.TotalsReply
-	74,  // 57: roamfs.Grant.inode:type_name -> roamfs.Inode
-	71,  // 58: roamfs.Grant.entries:type_name -> roamfs.Entry
-	75,  // 59: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
-	40,  // 60: roamfs.Grant.move_order:type_name -> roamfs.MoveOrder
-	14,  // 61: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	23,  // 62: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
-	13,  // 63: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	23,  // 64: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
-	23,  // 65: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
-	17,  // 66: roamfs.Mutation.create:type_name -> roamfs.Create
-	20,  // 67: roamfs.Mutation.link:type_name -> roamfs.Link
-	21,  // 68: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	22,  // 69: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	76,  // 70: roamfs.Mutation.update:type_name -> roamfs.Operation
-	18,  // 71: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	15,  // 72: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
-	16,  // 73: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
-	16,  // 74: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
-	77,  // 75: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	78,  // 76: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	74,  // 77: roamfs.Create.template:type_name -> roamfs.Inode
-	79,  // 78: roamfs.Publish.seal:type_name -> roamfs.Seal
-	14,  // 79: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	74,  // 80: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	80,  // 81: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	81,  // 82: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	82,  // 83: roamfs.TreeRequest.capture:type_name -> roamfs.CaptureTree
-	83,  // 84: roamfs.TreeRequest.change_batch:type_name -> roamfs.ChangeBatch
-	84,  // 85: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	71,  // 86: roamfs.Link.entry:type_name -> roamfs.Entry
-	71,  // 87: roamfs.Remove.entry:type_name -> roamfs.Entry
-	71,  // 88: roamfs.Rename.source:type_name -> roamfs.Entry
-	71,  // 89: roamfs.Rename.target:type_name -> roamfs.Entry
-	28,  // 90: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	26,  // 91: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
-	28,  // 92: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
-	30,  // 93: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	23,  // 94: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 95: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 96: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	85,  // 97: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	76,  // 98: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	85,  // 99: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	2,   // 100: roamfs.Inspect.descent:type_name -> roamfs.Descent
-	37,  // 101: roamfs.Move.takeover:type_name -> roamfs.Takeover
-	39,  // 102: roamfs.TakeoverResult.accepted:type_name -> roamfs.FragmentCost
-	39,  // 103: roamfs.TakeoverResult.deferred:type_name -> roamfs.FragmentCost
-	43,  // 104: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	86,  // 105: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	14,  // 106: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	13,  // 107: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	87,  // 108: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	44,  // 109: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	76,  // 110: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	23,  // 111: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	87,  // 112: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	43,  // 113: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	49,  // 114: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
-	50,  // 115: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
-	71,  // 116: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
-	53,  // 117: roamfs.Transfer.rows:type_name -> roamfs.Row
-	88,  // 118: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	71,  // 119: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	120, // [120:120] is the sub-list for method output_type
-	120, // [120:120] is the sub-list for method input_type
-	120, // [120:120] is the sub-list for extension type_name
-	120, // [120:120] is the sub-list for extension extendee
-	0,   // [0:120] is the sub-list for field type_name
+	60,  // 4: roamfs.Message.client:type_name -> roamfs.ClientInfo
+	6,   // 5: roamfs.Message.reply:type_name -> roamfs.Reply
+	9,   // 6: roamfs.Message.read:type_name -> roamfs.Read
+	12,  // 7: roamfs.Message.mutation:type_name -> roamfs.Mutation
+	24,  // 8: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
+	32,  // 9: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
+	35,  // 10: roamfs.Message.inspect:type_name -> roamfs.Inspect
+	36,  // 11: roamfs.Message.move:type_name -> roamfs.Move
+	61,  // 12: roamfs.Message.load:type_name -> roamfs.Load
+	62,  // 13: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
+	11,  // 14: roamfs.Message.read_page:type_name -> roamfs.ReadPage
+	63,  // 15: roamfs.Message.trash:type_name -> roamfs.TrashRequest
+	64,  // 16: roamfs.Message.totals:type_name -> roamfs.TotalsRequest
+	25,  // 17: roamfs.Message.node_heartbeat:type_name -> roamfs.NodeHeartbeat
+	27,  // 18: roamfs.Message.node_renewal:type_name -> roamfs.NodeRenewal
+	31,  // 19: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	33,  // 20: roamfs.Message.probe:type_name -> roamfs.Probe
+	42,  // 21: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	45,  // 22: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	65,  // 23: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	46,  // 24: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	47,  // 25: roamfs.Message.stage:type_name -> roamfs.Stage
+	51,  // 26: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	54,  // 27: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	55,  // 28: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	56,  // 29: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
+	57,  // 30: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	66,  // 31: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	67,  // 32: roamfs.Message.push:type_name -> roamfs.Push
+	34,  // 33: roamfs.Message.find_references:type_name -> roamfs.FindReferences
+	19,  // 34: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
+	48,  // 35: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
+	50,  // 36: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
+	41,  // 37: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
+	68,  // 38: roamfs.Message.recover:type_name -> roamfs.Recover
+	1,   // 39: roamfs.Reply.code:type_name -> roamfs.Code
+	59,  // 40: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	10,  // 41: roamfs.Reply.grants:type_name -> roamfs.Grant
+	29,  // 42: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	3,   // 43: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	59,  // 44: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	58,  // 45: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	69,  // 46: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	62,  // 47: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	8,   // 48: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	7,   // 49: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	70,  // 50: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	71,  // 51: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	72,  // 52: roamfs.Reply.entries:type_name -> roamfs.Entry
+	10,  // 53: roamfs.Reply.descendants:type_name -> roamfs.Grant
+	38,  // 54: roamfs.Reply.takeover:type_name -> roamfs.TakeoverResult
+	65,  // 55: roamfs.Reply.resolve:type_name -> roamfs.Resolve
+	73,  // 56: roamfs.Reply.trash:type_name -> roamfs.TrashReply
+	74,  // 57: roamfs.Reply.totals:type_name -> roamfs.TotalsReply
+	75,  // 58: roamfs.Grant.inode:type_name -> roamfs.Inode
+	72,  // 59: roamfs.Grant.entries:type_name -> roamfs.Entry
+	76,  // 60: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
+	40,  // 61: roamfs.Grant.move_order:type_name -> roamfs.MoveOrder
+	14,  // 62: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	23,  // 63: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
+	13,  // 64: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	23,  // 65: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
+	23,  // 66: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
+	77,  // 67: roamfs.Mutation.audit:type_name -> roamfs.AuditStamp
+	17,  // 68: roamfs.Mutation.create:type_name -> roamfs.Create
+	20,  // 69: roamfs.Mutation.link:type_name -> roamfs.Link
+	21,  // 70: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	22,  // 71: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	78,  // 72: roamfs.Mutation.update:type_name -> roamfs.Operation
+	18,  // 73: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	15,  // 74: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
+	16,  // 75: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
+	16,  // 76: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
+	79,  // 77: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	80,  // 78: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	75,  // 79: roamfs.Create.template:type_name -> roamfs.Inode
+	81,  // 80: roamfs.Publish.seal:type_name -> roamfs.Seal
+	14,  // 81: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	75,  // 82: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	82,  // 83: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	83,  // 84: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	84,  // 85: roamfs.TreeRequest.capture:type_name -> roamfs.CaptureTree
+	85,  // 86: roamfs.TreeRequest.change_batch:type_name -> roamfs.ChangeBatch
+	86,  // 87: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	72,  // 88: roamfs.Link.entry:type_name -> roamfs.Entry
+	72,  // 89: roamfs.Remove.entry:type_name -> roamfs.Entry
+	72,  // 90: roamfs.Rename.source:type_name -> roamfs.Entry
+	72,  // 91: roamfs.Rename.target:type_name -> roamfs.Entry
+	28,  // 92: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	26,  // 93: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
+	28,  // 94: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
+	30,  // 95: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	23,  // 96: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 97: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 98: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	87,  // 99: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	78,  // 100: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	87,  // 101: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	2,   // 102: roamfs.Inspect.descent:type_name -> roamfs.Descent
+	37,  // 103: roamfs.Move.takeover:type_name -> roamfs.Takeover
+	39,  // 104: roamfs.TakeoverResult.accepted:type_name -> roamfs.FragmentCost
+	39,  // 105: roamfs.TakeoverResult.deferred:type_name -> roamfs.FragmentCost
+	43,  // 106: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	88,  // 107: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	14,  // 108: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	13,  // 109: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	89,  // 110: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	44,  // 111: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	78,  // 112: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	23,  // 113: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	89,  // 114: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	43,  // 115: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	49,  // 116: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
+	50,  // 117: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
+	72,  // 118: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
+	53,  // 119: roamfs.Transfer.rows:type_name -> roamfs.Row
+	90,  // 120: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	72,  // 121: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	122, // [122:122] is the sub-list for method output_type
+	122, // [122:122] is the sub-list for method input_type
+	122, // [122:122] is the sub-list for extension type_name
+	122, // [122:122] is the sub-list for extension extendee
+	0,   // [0:122] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -6366,6 +6390,7 @@ func file_message_proto_init() {
 	if File_message_proto != nil {
 		return
 	}
+	file_clients_proto_init()
 	file_fragment_proto_init()
 	file_prefetch_proto_init()
 	file_recovery_proto_init()

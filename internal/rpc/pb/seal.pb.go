@@ -861,8 +861,11 @@ func (x *DetachChildren) GetChildren() []uint64 {
 
 // ChangeBatch has independent changes of fragments in one shard. The owner of Message.fragment applies those that it can at once.
 type ChangeBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changes       []*BatchedChange       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*BatchedChange       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// audit has no path. paths has one for each change.
+	Audit         *AuditStamp `protobuf:"bytes,270,opt,name=audit,proto3" json:"audit,omitempty"`
+	Paths         [][]byte    `protobuf:"bytes,271,rep,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +903,20 @@ func (*ChangeBatch) Descriptor() ([]byte, []int) {
 func (x *ChangeBatch) GetChanges() []*BatchedChange {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *ChangeBatch) GetAudit() *AuditStamp {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+func (x *ChangeBatch) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
 	}
 	return nil
 }
@@ -1098,7 +1115,7 @@ var File_seal_proto protoreflect.FileDescriptor
 const file_seal_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"seal.proto\x12\x06roamfs\x1a\x0efragment.proto\"R\n" +
+	"seal.proto\x12\x06roamfs\x1a\rclients.proto\x1a\x0efragment.proto\"R\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\fR\x05nodes\x120\n" +
 	"\achanges\x18\x02 \x03(\v2\x16.roamfs.ManifestChangeR\achanges\":\n" +
@@ -1158,9 +1175,11 @@ const file_seal_proto_rawDesc = "" +
 	"isDeferred\"J\n" +
 	"\x0eDetachChildren\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1a\n" +
-	"\bchildren\x18\x02 \x03(\x06R\bchildren\">\n" +
+	"\bchildren\x18\x02 \x03(\x06R\bchildren\"\x80\x01\n" +
 	"\vChangeBatch\x12/\n" +
-	"\achanges\x18\x01 \x03(\v2\x15.roamfs.BatchedChangeR\achanges\"\xbd\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x15.roamfs.BatchedChangeR\achanges\x12)\n" +
+	"\x05audit\x18\x8e\x02 \x01(\v2\x12.roamfs.AuditStampR\x05audit\x12\x15\n" +
+	"\x05paths\x18\x8f\x02 \x03(\fR\x05paths\"\xbd\x01\n" +
 	"\rBatchedChange\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
@@ -1209,8 +1228,9 @@ var file_seal_proto_goTypes = []any{
 	(*Entry)(nil),          // 17: roamfs.Entry
 	(*Slice)(nil),          // 18: roamfs.Slice
 	(*Extent)(nil),         // 19: roamfs.Extent
-	(*ParentLink)(nil),     // 20: roamfs.ParentLink
-	(*SetAttributes)(nil),  // 21: roamfs.SetAttributes
+	(*AuditStamp)(nil),     // 20: roamfs.AuditStamp
+	(*ParentLink)(nil),     // 21: roamfs.ParentLink
+	(*SetAttributes)(nil),  // 22: roamfs.SetAttributes
 }
 var file_seal_proto_depIdxs = []int32{
 	1,  // 0: roamfs.Manifest.changes:type_name -> roamfs.ManifestChange
@@ -1225,14 +1245,15 @@ var file_seal_proto_depIdxs = []int32{
 	10, // 9: roamfs.CaptureReply.refusals:type_name -> roamfs.CaptureRefusal
 	3,  // 10: roamfs.AddReferences.references:type_name -> roamfs.Reference
 	14, // 11: roamfs.ChangeBatch.changes:type_name -> roamfs.BatchedChange
-	20, // 12: roamfs.BatchedChange.removed:type_name -> roamfs.ParentLink
-	21, // 13: roamfs.BatchedChange.set_attributes:type_name -> roamfs.SetAttributes
-	9,  // 14: roamfs.TreeReply.capture:type_name -> roamfs.CaptureReply
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 12: roamfs.ChangeBatch.audit:type_name -> roamfs.AuditStamp
+	21, // 13: roamfs.BatchedChange.removed:type_name -> roamfs.ParentLink
+	22, // 14: roamfs.BatchedChange.set_attributes:type_name -> roamfs.SetAttributes
+	9,  // 15: roamfs.TreeReply.capture:type_name -> roamfs.CaptureReply
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_seal_proto_init() }
@@ -1240,6 +1261,7 @@ func file_seal_proto_init() {
 	if File_seal_proto != nil {
 		return
 	}
+	file_clients_proto_init()
 	file_fragment_proto_init()
 	file_seal_proto_msgTypes[14].OneofWrappers = []any{
 		(*BatchedChange_Removed)(nil),

@@ -169,8 +169,10 @@ type SiteMap struct {
 	// rebuild_replica_count is the most voters of extent sets that have been inactive at once, since none was. It is only for the status.
 	RebuildReplicaCount uint32        `protobuf:"varint,60,opt,name=rebuild_replica_count,json=rebuildReplicaCount,proto3" json:"rebuild_replica_count,omitempty"`
 	Formats             *FormatStages `protobuf:"bytes,200,opt,name=formats,proto3" json:"formats,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// evictions has those of all sites, at most one for each site and name.
+	Evictions     []*Eviction `protobuf:"bytes,270,rep,name=evictions,proto3" json:"evictions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteMap) Reset() {
@@ -276,6 +278,13 @@ func (x *SiteMap) GetRebuildReplicaCount() uint32 {
 func (x *SiteMap) GetFormats() *FormatStages {
 	if x != nil {
 		return x.Formats
+	}
+	return nil
+}
+
+func (x *SiteMap) GetEvictions() []*Eviction {
+	if x != nil {
+		return x.Evictions
 	}
 	return nil
 }
@@ -558,8 +567,10 @@ type MembershipChange struct {
 	// formats raises SiteMap.formats.
 	Formats *FormatStages `protobuf:"bytes,200,opt,name=formats,proto3" json:"formats,omitempty"`
 	// labelled_node gets SiteNode.rack = rack.
-	LabelledNode  uint32 `protobuf:"varint,60,opt,name=labelled_node,json=labelledNode,proto3" json:"labelled_node,omitempty"`
-	Rack          string `protobuf:"bytes,61,opt,name=rack,proto3" json:"rack,omitempty"`
+	LabelledNode uint32 `protobuf:"varint,60,opt,name=labelled_node,json=labelledNode,proto3" json:"labelled_node,omitempty"`
+	Rack         string `protobuf:"bytes,61,opt,name=rack,proto3" json:"rack,omitempty"`
+	// evictions adds to SiteMap.evictions.
+	Evictions     []*Eviction `protobuf:"bytes,270,rep,name=evictions,proto3" json:"evictions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +659,13 @@ func (x *MembershipChange) GetRack() string {
 		return x.Rack
 	}
 	return ""
+}
+
+func (x *MembershipChange) GetEvictions() []*Eviction {
+	if x != nil {
+		return x.Evictions
+	}
+	return nil
 }
 
 // SiteUpdate is what a node pushes to the other nodes of its site and to its mounts.
@@ -1597,7 +1615,7 @@ var File_sitemap_proto protoreflect.FileDescriptor
 
 const file_sitemap_proto_rawDesc = "" +
 	"\n" +
-	"\rsitemap.proto\x12\x06roamfs\x1a\fformat.proto\x1a\fhealth.proto\"\xd4\x03\n" +
+	"\rsitemap.proto\x12\x06roamfs\x1a\rclients.proto\x1a\fformat.proto\x1a\fhealth.proto\"\x85\x04\n" +
 	"\aSiteMap\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
@@ -1611,7 +1629,8 @@ const file_sitemap_proto_rawDesc = "" +
 	"\vextent_sets\x18\t \x03(\v2\x12.roamfs.ReplicaSetR\n" +
 	"extentSets\x122\n" +
 	"\x15rebuild_replica_count\x18< \x01(\rR\x13rebuildReplicaCount\x12/\n" +
-	"\aformats\x18\xc8\x01 \x01(\v2\x14.roamfs.FormatStagesR\aformats\"\xb3\x01\n" +
+	"\aformats\x18\xc8\x01 \x01(\v2\x14.roamfs.FormatStagesR\aformats\x12/\n" +
+	"\tevictions\x18\x8e\x02 \x03(\v2\x10.roamfs.EvictionR\tevictions\"\xb3\x01\n" +
 	"\bSiteNode\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.roamfs.SiteNodeStateR\x05state\x12\x12\n" +
@@ -1634,7 +1653,7 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x0ereplaced_voter\x18\x03 \x01(\rR\rreplacedVoter\x12'\n" +
 	"\x0flearner_version\x18\x04 \x01(\x04R\x0elearnerVersion\x12'\n" +
 	"\x0funcopied_voters\x18\x05 \x03(\rR\x0euncopiedVoters\x12)\n" +
-	"\x10uncopied_version\x18\x06 \x01(\x04R\x0funcopiedVersion\"\xc6\x02\n" +
+	"\x10uncopied_version\x18\x06 \x01(\x04R\x0funcopiedVersion\"\xf7\x02\n" +
 	"\x10MembershipChange\x122\n" +
 	"\vadded_nodes\x18\x01 \x03(\v2\x11.roamfs.AddedNodeR\n" +
 	"addedNodes\x12!\n" +
@@ -1644,7 +1663,8 @@ const file_sitemap_proto_rawDesc = "" +
 	"\rremoved_sites\x18\x05 \x01(\aR\fremovedSites\x12/\n" +
 	"\aformats\x18\xc8\x01 \x01(\v2\x14.roamfs.FormatStagesR\aformats\x12#\n" +
 	"\rlabelled_node\x18< \x01(\rR\flabelledNode\x12\x12\n" +
-	"\x04rack\x18= \x01(\tR\x04rack\"\xaa\a\n" +
+	"\x04rack\x18= \x01(\tR\x04rack\x12/\n" +
+	"\tevictions\x18\x8e\x02 \x03(\v2\x10.roamfs.EvictionR\tevictions\"\xaa\a\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
@@ -1787,7 +1807,8 @@ var file_sitemap_proto_goTypes = []any{
 	(*Leadership)(nil),       // 16: roamfs.Leadership
 	nil,                      // 17: roamfs.SiteUpdate.MapGroupIncarnationsEntry
 	(*FormatStages)(nil),     // 18: roamfs.FormatStages
-	(*Degradation)(nil),      // 19: roamfs.Degradation
+	(*Eviction)(nil),         // 19: roamfs.Eviction
+	(*Degradation)(nil),      // 20: roamfs.Degradation
 }
 var file_sitemap_proto_depIdxs = []int32{
 	3,  // 0: roamfs.SiteMap.nodes:type_name -> roamfs.SiteNode
@@ -1796,26 +1817,28 @@ var file_sitemap_proto_depIdxs = []int32{
 	4,  // 3: roamfs.SiteMap.added_nodes:type_name -> roamfs.AddedNode
 	5,  // 4: roamfs.SiteMap.extent_sets:type_name -> roamfs.ReplicaSet
 	18, // 5: roamfs.SiteMap.formats:type_name -> roamfs.FormatStages
-	0,  // 6: roamfs.SiteNode.state:type_name -> roamfs.SiteNodeState
-	4,  // 7: roamfs.MembershipChange.added_nodes:type_name -> roamfs.AddedNode
-	18, // 8: roamfs.MembershipChange.formats:type_name -> roamfs.FormatStages
-	2,  // 9: roamfs.SiteUpdate.map:type_name -> roamfs.SiteMap
-	16, // 10: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
-	9,  // 11: roamfs.SiteUpdate.history:type_name -> roamfs.SiteHistory
-	14, // 12: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
-	15, // 13: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
-	19, // 14: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
-	8,  // 15: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
-	1,  // 16: roamfs.SiteUpdate.disk_state:type_name -> roamfs.DiskState
-	17, // 17: roamfs.SiteUpdate.map_group_incarnations:type_name -> roamfs.SiteUpdate.MapGroupIncarnationsEntry
-	10, // 18: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
-	9,  // 19: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
-	12, // 20: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 6: roamfs.SiteMap.evictions:type_name -> roamfs.Eviction
+	0,  // 7: roamfs.SiteNode.state:type_name -> roamfs.SiteNodeState
+	4,  // 8: roamfs.MembershipChange.added_nodes:type_name -> roamfs.AddedNode
+	18, // 9: roamfs.MembershipChange.formats:type_name -> roamfs.FormatStages
+	19, // 10: roamfs.MembershipChange.evictions:type_name -> roamfs.Eviction
+	2,  // 11: roamfs.SiteUpdate.map:type_name -> roamfs.SiteMap
+	16, // 12: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
+	9,  // 13: roamfs.SiteUpdate.history:type_name -> roamfs.SiteHistory
+	14, // 14: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
+	15, // 15: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
+	20, // 16: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
+	8,  // 17: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
+	1,  // 18: roamfs.SiteUpdate.disk_state:type_name -> roamfs.DiskState
+	17, // 19: roamfs.SiteUpdate.map_group_incarnations:type_name -> roamfs.SiteUpdate.MapGroupIncarnationsEntry
+	10, // 20: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
+	9,  // 21: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
+	12, // 22: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_sitemap_proto_init() }
@@ -1823,6 +1846,7 @@ func file_sitemap_proto_init() {
 	if File_sitemap_proto != nil {
 		return
 	}
+	file_clients_proto_init()
 	file_format_proto_init()
 	file_health_proto_init()
 	file_sitemap_proto_msgTypes[11].OneofWrappers = []any{

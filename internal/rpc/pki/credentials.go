@@ -26,6 +26,8 @@ type Credentials struct {
 	revokedSerials atomic.Pointer[map[string]bool]
 	// isSiteRemoved is the argument of AdmitRemovedSites, or nil.
 	isSiteRemoved atomic.Pointer[func(site uint32) bool]
+	// isEvicted is the argument of RefuseEvicted, or nil.
+	isEvicted atomic.Pointer[func(identity Identity, issueTime time.Time) bool]
 }
 
 type bundle struct {
@@ -151,6 +153,22 @@ func (credentials *Credentials) AdmitRemovedSites(isSiteRemoved func(site uint32
 	credentials.isSiteRemoved.Store(&isSiteRemoved)
 }
 
+// RefuseEvicted also revokes each certificate for which isEvicted returns true.
+func (credentials *Credentials) RefuseEvicted(isEvicted func(identity Identity, issueTime time.Time) bool) {
+	credentials.isEvicted.Store(&isEvicted)
+}
+
+// GetIssueTime returns the second in which Authority.Issue has made certificate.
+func GetIssueTime(certificate *x509.Certificate) time.Time {
+	return certificate.NotBefore.Add(clockSkewAllowance)
+}
+
+// IsEvicted calls the argument of RefuseEvicted, if there was one.
+func (credentials *Credentials) IsEvicted(identity Identity, issueTime time.Time) bool {
+	isEvicted := credentials.isEvicted.Load()
+	return isEvicted != nil && (*isEvicted)(identity, issueTime)
+}
+
 // IsRefused reports whether the certificate of identity with serial may have no connection.
 func (credentials *Credentials) IsRefused(identity Identity, serial string) bool {
 	isSiteRemoved := credentials.isSiteRemoved.Load()
@@ -182,7 +200,7 @@ func (credentials *Credentials) newConfig(current *bundle) *tls.Config {
 		VerifyConnection: func(state tls.ConnectionState) error {
 			certificate := state.PeerCertificates[0]
 			identity, err := ParseIdentity(certificate)
-			if serial := FormatSerial(certificate); err == nil && credentials.IsRefused(identity, serial) {
+			if serial := FormatSerial(certificate); err == nil && (credentials.IsRefused(identity, serial) || credentials.IsEvicted(identity, GetIssueTime(certificate))) {
 				return fmt.Errorf("%s, serial %s: %w", identity, serial, ErrRevoked)
 			}
 			return err

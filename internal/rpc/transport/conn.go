@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
@@ -27,6 +28,9 @@ type Conn struct {
 	socket   *socket
 	identity pki.Identity
 	serial   string
+	// certified and issueTime are those of the peer's certificate. identity has another role after UseMountRole.
+	certified pki.Identity
+	issueTime time.Time
 	// commonFormat is the newest that both programs know.
 	commonFormat format.Version
 	// ctx ends with the connection; its cause is the result of Err.
@@ -41,6 +45,18 @@ type Conn struct {
 
 // GetPeerIdentity returns the verified identity of the other end.
 func (conn *Conn) GetPeerIdentity() pki.Identity { return conn.identity }
+
+// HasNodeCertificate reports whether the other end is a node, in any role.
+func (conn *Conn) HasNodeCertificate() bool { return conn.certified.Role == pki.RoleNode }
+
+// GetPeerSerial returns the serial number of the other end's certificate.
+func (conn *Conn) GetPeerSerial() string { return conn.serial }
+
+// GetPeerHost returns the IP address of the other end.
+func (conn *Conn) GetPeerHost() string {
+	host, _, _ := net.SplitHostPort(conn.socket.RemoteAddr().String()) // A TCP address has a port.
+	return host
+}
 
 // Done is closed when the connection has ended.
 func (conn *Conn) Done() <-chan struct{} { return conn.ctx.Done() }

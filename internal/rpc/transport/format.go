@@ -2,7 +2,6 @@ package transport
 
 import (
 	"fmt"
-	"net"
 	"strconv"
 	"strings"
 
@@ -66,7 +65,7 @@ func (endpoint *Endpoint) GetOlderPeers() map[OlderPeer]bool {
 	peers := map[OlderPeer]bool{}
 	for conn := range endpoint.conns {
 		if conn.commonFormat < endpoint.latestFormat && conn.Err() == nil {
-			host, _, _ := net.SplitHostPort(conn.socket.RemoteAddr().String()) // A TCP address has a port.
+			host := conn.GetPeerHost()
 			peers[OlderPeer{conn.identity, host, conn.commonFormat}] = true
 		}
 	}

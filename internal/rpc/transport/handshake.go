@@ -59,16 +59,16 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	if err != nil {
 		return nil, err
 	}
-	identity = getPeerIdentity(identity)
 	buffered.isBuffering = true
-	conn := &Conn{endpoint: endpoint, socket: buffered, identity: identity, serial: pki.FormatSerial(state.PeerCertificates[0])}
+	conn := &Conn{endpoint: endpoint, socket: buffered, identity: getPeerIdentity(identity), serial: pki.FormatSerial(state.PeerCertificates[0])}
+	conn.certified, conn.issueTime = identity, pki.GetIssueTime(state.PeerCertificates[0])
 	conn.commonFormat = parseProtocol(state.NegotiatedProtocol)
 	conn.ctx, conn.cancel = context.WithCancelCause(context.Background())
 	conn.writer.conn, conn.writer.tls, conn.writer.wakeup = conn, stream, make(chan struct{}, 1)
 	conn.caller.window, conn.caller.calls = semaphore.NewWeighted(callWindow), map[uint32]*call{}
 	conn.callee.cancels = map[uint32]context.CancelFunc{}
 	conn.liveness.timeoutTicks = silenceTicks + int(2*roundTripTime/tickInterval)
-	if identity.Role == pki.RoleMount {
+	if conn.identity.Role == pki.RoleMount {
 		conn.liveness.timeoutTicks = mountSilenceTicks
 	}
 	if conn.liveness.ackDelayTicks = ackDelayTicks; endpoint.GetIdentity().Role == pki.RoleMount {

@@ -118,7 +118,7 @@ func (conn *Conn) checkLiveness() {
 		}
 	}
 	switch {
-	case conn.endpoint.credentials.IsRefused(conn.identity, conn.serial):
+	case conn.endpoint.credentials.IsRefused(conn.identity, conn.serial), conn.endpoint.credentials.IsEvicted(conn.certified, conn.issueTime):
 		conn.closeWithCause(pki.ErrRevoked)
 	case l.unansweredTicks >= timeoutTicks:
 		conn.closeWithCause(ErrPeerSilent)

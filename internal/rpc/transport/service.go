@@ -13,4 +13,5 @@ const (
 	ServiceAdmin    Service = 6
 	ServiceSiteMap  Service = 7 // pb.SiteUpdate
 	ServiceLastHop  Service = 8 // pb.Message that its receiver must not forward
+	ServiceClient   Service = 9 // pb.ClientQuery, from a node to a mount
 )

@@ -20,11 +20,18 @@ import (
 // leaderTimeout is how long an admin call waits for a group to have a leader.
 const leaderTimeout = 5 * time.Second
 
-// handleAdminCall trusts a node to have checked the role of the caller that it forwards for.
-func (node *Node) handleAdminCall(ctx context.Context, caller pki.Identity, payload []byte) (transport.Payload, error) {
-	request := &pb.AdminRequest{}
+// handleAdminCall trusts a node to have checked the role of the caller that it forwards for. conn is nil for a call from the gateway.
+func (node *Node) handleAdminCall(ctx context.Context, conn *transport.Conn, payload []byte) (_ transport.Payload, err error) {
+	request, caller := &pb.AdminRequest{}, pki.Identity{Role: pki.RoleNode}
 	if err := schema.Decode(request, payload); err != nil {
 		return transport.Payload{}, fmt.Errorf("decode admin request: %w", err)
+	}
+	if conn != nil && conn.GetPeerIdentity().Role != pki.RoleNode {
+		caller = conn.GetPeerIdentity()
+		defer func() { node.recordAdminRequest(conn, request, err) }()
+	}
+	if request.GetRecordCommand() != nil { // Each client may report its commands.
+		return transport.NewPayload(nil), nil
 	}
 	_, isBlock := request.Kind.(*pb.AdminRequest_BlockSites)
 	if caller.Role == pki.RoleMount && (isBlock || request.GetChangeMembership() != nil) {
@@ -74,7 +81,7 @@ func (node *Node) routeAdminRequest(ctx context.Context, request *pb.AdminReques
 // callRemoteSite repeats interrupted calls, which is safe because every admin request is idempotent.
 func (node *Node) callRemoteSite(ctx context.Context, request *pb.AdminRequest) ([]byte, error) {
 	class := pb.Class_CLASS_PREFETCH
-	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); isQuery || request.GetSummarizeTraffic() || request.GetReportHistory() != nil || request.GetRecoverShard() != nil {
+	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); isQuery || request.GetListClients() != nil || request.GetSummarizeTraffic() || request.GetReportHistory() != nil || request.GetRecoverShard() != nil {
 		class = pb.Class_CLASS_DEMAND
 	}
 	for {
@@ -132,6 +139,11 @@ func (node *Node) serveAdminRequest(ctx context.Context, request *pb.AdminReques
 		return &pb.AdminResponse{}, nil
 	case *pb.AdminRequest_BlockSites:
 		return &pb.AdminResponse{BlockId: node.siteBlock.setSites(kind.BlockSites)}, nil
+	case *pb.AdminRequest_ListClients:
+		return node.listClients(ctx, kind.ListClients)
+	case *pb.AdminRequest_ReadAudit:
+		page, err := node.auditLog.ReadPage(kind.ReadAudit)
+		return &pb.AdminResponse{AuditPage: page}, err
 	case *pb.AdminRequest_DigestShard:
 		return node.digestShard(kind.DigestShard)
 	default:

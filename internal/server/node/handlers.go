@@ -44,11 +44,11 @@ func (node *Node) registerHandlers() {
 				return transport.Payload{}, err
 			}
 		}
-		return node.handleAdminCall(ctx, conn.GetPeerIdentity(), request)
+		return node.handleAdminCall(ctx, conn, request)
 	})
 
 	node.gateway.HandleCalls(transport.ServiceAdmin, func(ctx context.Context, _ uint32, request []byte) (transport.Payload, error) {
-		return node.handleAdminCall(ctx, pki.Identity{Role: pki.RoleNode}, request)
+		return node.handleAdminCall(ctx, nil, request)
 	})
 	node.gateway.HandleMessages(transport.ServiceShard, func(sourceSite uint32, payload []byte) {
 		payload, err := decompressPayload(payload)

@@ -76,6 +76,7 @@ func (replica *mapReplica) SetLeadership(term uint64, isLeader bool) {
 		replica.term, replica.stopHistory = term, cancel
 		replica.node.applications.Go(func() { replica.runHistory(ctx, term) })
 		replica.node.applications.Go(func() { replica.node.watchRemoval(ctx) })
+		replica.node.applications.Go(func() { replica.node.deliverEvictions(ctx) })
 	}
 	replica.node.announcer.setLeadership(sitemap.MapGroup, term, isLeader)
 }

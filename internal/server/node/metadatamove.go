@@ -31,7 +31,7 @@ const (
 )
 
 // movedPaths is the metadata, except for the identity and the origin. The site cache is discarded.
-var movedPaths = []string{raftDirectoryName, filepath.Join(extentDirectoryName, "index"), siteMapFileName, phaseFileName}
+var movedPaths = []string{raftDirectoryName, filepath.Join(extentDirectoryName, "index"), siteMapFileName, phaseFileName, auditDirectoryName}
 
 // moveMetadata requires that sourcePath has the metadata of identity.
 func moveMetadata(sourcePath, destinationPath string, identity diskIdentity, logger *slog.Logger) error {

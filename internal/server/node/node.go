@@ -37,6 +37,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/server/extent"
 	"github.com/guhl-pictures/roamfs/internal/server/gateway"
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft"
+	"github.com/guhl-pictures/roamfs/internal/topology/audit"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
@@ -75,6 +76,8 @@ type Config struct {
 	// MetadataCacheBytes bounds the memory for other sites' directories, attributes and small files.
 	// 0 means DefaultMetadataCacheBytes.
 	MetadataCacheBytes int
+	// AuditLogBytes bounds the audit log in MetadataDirectory. 0 means audit.DefaultMaxBytes.
+	AuditLogBytes int64
 	// Paging is that of shard.Config.
 	Paging shard.PagingLimits
 	// RelayPolicy says when other nodes serve the reads of a shard too. The zero value means relay.DefaultPolicy.
@@ -130,6 +133,7 @@ type Node struct {
 	space     spaceMonitor
 	health    healthMonitor
 	traffic   trafficTable
+	auditLog  *audit.Log
 
 	protector Protector
 	// protectionMutex keeps an older scan from replacing a newer one.
@@ -222,6 +226,8 @@ func (node *Node) openDirectory(config *Config) (err error) {
 	node.admission = newSiteAdmission(node)
 	node.identity.Store(&multiraft.IdentityStatus{})
 	config.Credentials.AdmitRemovedSites(node.isSiteRemoved)
+	config.Credentials.RefuseEvicted(node.isEvicted)
+	node.openAuditLog(config)
 	node.router = newRouter(node)
 	node.watcher = sitemap.NewWatcher(siteMap, sitemap.Hooks{OnLeader: node.router.releaseHeld})
 	return checkMembership(node.getConfig(), node.number)

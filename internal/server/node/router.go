@@ -21,11 +21,12 @@ const (
 // router moves pb.Message values between mounts, local shard leaders, the site's other nodes and the
 // gateway. It runs on its callers' goroutines and never blocks. Delivery is unreliable.
 type router struct {
-	node   *Node
-	mounts *mountTable
-	fenced *shard.FencedMounts
-	held   heldMessages
-	relays relayTable
+	node    *Node
+	mounts  *mountTable
+	clients clientTable
+	fenced  *shard.FencedMounts
+	held    heldMessages
+	relays  relayTable
 	// requestCount is pb.NodeStatus.request_count.
 	requestCount atomic.Uint64
 }
@@ -44,6 +45,8 @@ func (router *router) receiveFromMount(conn *transport.Conn, payload []byte) err
 	if err := authorizeMessage(conn.GetPeerIdentity(), message); err != nil {
 		return err
 	}
+	router.clients.recordInfo(conn, message.Client)
+	router.stampChange(conn, message)
 	if !message.GetHeartbeat().GetHasExited() {
 		router.fenced.RecordMessage(message.From.Mount)
 	}

@@ -21,6 +21,8 @@ type topology struct {
 	config *cluster.Config
 	// lanAddresses has the nodes of the own site.
 	lanAddresses map[uint32]string
+	// evictionTimes is the result of indexEvictions.
+	evictionTimes map[string]time.Time
 }
 
 func buildTopology(clusterFile *cluster.Config, siteMap *pb.SiteMap) *topology {
@@ -29,7 +31,7 @@ func buildTopology(clusterFile *cluster.Config, siteMap *pb.SiteMap) *topology {
 	for _, member := range config.GetSite(siteMap.Site).Nodes {
 		lanAddresses[member.Number] = config.GetDialAddress(siteMap.Site, member.Number)
 	}
-	return &topology{config: config, lanAddresses: lanAddresses}
+	return &topology{config: config, lanAddresses: lanAddresses, evictionTimes: indexEvictions(siteMap)}
 }
 
 func (node *Node) getConfig() *cluster.Config { return node.topology.Load().config }

@@ -48,6 +48,9 @@ func ApplyChange(current *pb.SiteMap, change *pb.MembershipChange) (*pb.SiteMap,
 	if err := raiseFormats(next, change.Formats); err != nil {
 		return nil, err
 	}
+	if err := addEvictions(next, change.Evictions); err != nil {
+		return nil, err
+	}
 	for _, added := range change.AddedNodes {
 		if err := addNode(next, added); err != nil {
 			return nil, err
