@@ -47,8 +47,9 @@ func (plan *planner) replayMissingNames(running *replay) {
 	if plan.nameReplayer == nil {
 		return
 	}
-	if running.follower != nil {
+	if running.follower != nil { // Its members are in the order of their discovery, which would displace that of their use.
 		plan.replayProbes(&running.follower.probes)
+		return
 	}
 	names := &running.names
 	var ids []uint64

@@ -104,13 +104,11 @@ func (service *Service) handleRead(ctx context.Context, read *pb.ExtentRead) (ex
 	if node := service.selectRedirect(read); node != 0 {
 		return extentrpc.Response{ExtentResponse: &pb.ExtentResponse{RedirectNode: node}}, nil
 	}
+	if read.GetIsRedirected() && !read.IsHedge && read.Excerpt == nil {
+		return service.readRedirected(ctx, read)
+	}
 	var wanBytes atomic.Int64
-	result, err := respondWithBlocks(read, func(run block.Run) error {
-		if read.IsRedirected && !read.IsHedge && read.Excerpt == nil {
-			return service.readRedirected(ctx, read, run)
-		}
-		return service.readAnyCopy(ctx, read, run, &wanBytes)
-	})
+	result, err := respondWithBlocks(read, func(run block.Run) error { return service.readAnyCopy(ctx, read, run, &wanBytes) })
 	if err == nil {
 		result.WanBytes = wanBytes.Load()
 	}

@@ -45,7 +45,7 @@ type popularBlocks struct {
 
 	mutex sync.Mutex
 	spans *simplelru.LRU[popularKey, spanPopularity]
-	// blocks has runs of one block, which are immutable.
+	// blocks has the run with which each block came. Runs are immutable.
 	blocks       *simplelru.LRU[popularKey, block.Run]
 	lastRedirect clock.Instant
 }
@@ -92,31 +92,37 @@ func (service *Service) selectRedirect(read *pb.ExtentRead) uint32 {
 	return 0
 }
 
-// readBlocks fills run if all its blocks are in memory.
-func (popular *popularBlocks) readBlocks(extent *pb.Extent, run block.Run) (isHit bool) {
-	sources := make([]block.Run, 0, extentrpc.MaxReadBlockCount)
+// findBlocks returns blocks of extent if they are all in memory. It copies them only if they came in several runs.
+func (popular *popularBlocks) findBlocks(extent *pb.Extent, blocks block.Range) (found block.Run, isHit bool) {
+	var sources []block.Run
 	popular.mutex.Lock()
 	popular.lastRedirect = clock.Now()
-	for index := run.First; index < run.GetRange().End; index++ {
-		if source, found := popular.blocks.Get(popularKey{block.GetID(extent), extent.Length, index}); found {
+	for index := blocks.First; index < blocks.End; index++ {
+		source, isFound := popular.blocks.Get(popularKey{block.GetID(extent), extent.Length, index})
+		if !isFound {
+			popular.mutex.Unlock()
+			return block.Run{}, false
+		}
+		if len(sources) == 0 || index >= sources[len(sources)-1].GetRange().End {
 			sources = append(sources, source)
 		}
 	}
 	popular.mutex.Unlock()
-	if len(sources) < len(run.Checksums) {
-		return false
+	if len(sources) == 1 {
+		return sources[0].Slice(blocks), true
 	}
+	found = block.NewEmptyRun(blocks, make([]byte, blocks.GetLength(extent.Length)))
 	for _, source := range sources {
-		run.CopyFrom(source)
+		found.CopyFrom(source)
 	}
-	return true
+	return found, true
 }
 
 func (popular *popularBlocks) addBlocks(extent *pb.Extent, run block.Run) {
 	popular.mutex.Lock()
 	defer popular.mutex.Unlock()
-	for _, blocks := range run.GetRange().Split(1) {
-		popular.blocks.Add(popularKey{block.GetID(extent), extent.Length, blocks.First}, run.Slice(blocks))
+	for index := run.First; index < run.GetRange().End; index++ {
+		popular.blocks.Add(popularKey{block.GetID(extent), extent.Length, index}, run)
 	}
 }
 
@@ -128,21 +134,32 @@ func (popular *popularBlocks) dropIfIdle() {
 	}
 }
 
-// readRedirected fills run from this node's replica or memory, or else from the node that a client asks first.
-func (service *Service) readRedirected(ctx context.Context, read *pb.ExtentRead, run block.Run) error {
-	extent, blocks := read.Extent, run.GetRange()
-	if service.popular.readBlocks(extent, run) {
-		service.counters.cacheHitBytes.Add(int64(len(run.Data)))
-		return nil
+// readRedirected answers read from this node's memory or replica, or else from the node that a client asks first.
+func (service *Service) readRedirected(ctx context.Context, read *pb.ExtentRead) (extentrpc.Response, error) {
+	if err := extentrpc.ValidateRead(read, extentrpc.MaxReadBlockCount); err != nil {
+		return extentrpc.Response{}, err
 	}
-	if service.useReplica(extent, run) == nil {
-		return nil
+	run, isHit := service.popular.findBlocks(read.Extent, extentrpc.GetBlocks(read))
+	if !isHit {
+		response, err := respondWithBlocks(read, func(stored block.Run) error { return service.useReplica(read.Extent, stored) })
+		if err == nil {
+			return response, nil
+		}
+		if run, err = service.fetchPopular(ctx, read); err != nil {
+			return extentrpc.Response{}, err
+		}
 	}
-	key := fmt.Sprint(block.GetID(extent), extent.Length, extent.Site, blocks, read.Class)
-	results := service.popular.fetches.DoChan(key, func() (any, error) {
-		fetched := block.NewEmptyRun(blocks, make([]byte, len(run.Data)))
+	service.counters.cacheHitBytes.Add(int64(len(run.Data)))
+	return extentrpc.Response{ExtentResponse: &pb.ExtentResponse{Checksums: run.Checksums, Data: run.Data}}, nil
+}
+
+// fetchPopular brings the blocks of read into memory, once for all concurrent calls.
+func (service *Service) fetchPopular(ctx context.Context, read *pb.ExtentRead) (block.Run, error) {
+	extent, blocks, class := read.Extent.CloneVT(), extentrpc.GetBlocks(read), read.Class
+	results := service.popular.fetches.DoChan(fmt.Sprint(block.GetID(extent), extent.Length, extent.Site, blocks, class), func() (any, error) {
+		fetched := block.NewEmptyRun(blocks, make([]byte, blocks.GetLength(extent.Length)))
 		err := service.runUnlessClosed(service.ctx, func(ctx context.Context) error {
-			return service.client.ReadBlocks(ctx, extent, blocks, read.Class, fetched.CopyFrom)
+			return service.client.ReadBlocks(ctx, extent, blocks, class, fetched.CopyFrom)
 		})
 		if err == nil {
 			service.popular.addBlocks(extent, fetched)
@@ -151,12 +168,8 @@ func (service *Service) readRedirected(ctx context.Context, read *pb.ExtentRead,
 	})
 	select {
 	case result := <-results:
-		if result.Err == nil {
-			run.CopyFrom(result.Val.(block.Run))
-			service.counters.cacheHitBytes.Add(int64(len(run.Data)))
-		}
-		return result.Err
+		return result.Val.(block.Run), result.Err
 	case <-ctx.Done():
-		return ctx.Err()
+		return block.Run{}, ctx.Err()
 	}
 }

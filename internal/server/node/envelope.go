@@ -10,6 +10,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/schema"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 )
 
 // The numbers of the fields of pb.Message that routing needs.
@@ -39,10 +40,29 @@ type envelope struct {
 	// hopCount is the number of times that the message has crossed the site's LAN.
 	hopCount   int
 	isPeriodic bool
+	// isPooled states that payload is from transport.GetBuffer, and that nothing else references it.
+	isPooled bool
 }
 
 func newEnvelope(message *pb.Message, hopCount int) envelope {
 	return envelope{to: convertAddress(message.To), payload: state.Encode(message), hopCount: hopCount, isPeriodic: message.IsPeriodic}
+}
+
+// newPooledEnvelope is newEnvelope for a message that is sent once, to a mount. The replies that carry small files to
+// a farm would otherwise cost as much again for their allocation and collection.
+func newPooledEnvelope(message *pb.Message) envelope {
+	payload := transport.GetBuffer(message.SizeVT())
+	if _, err := message.MarshalToSizedBufferVT(payload); err != nil {
+		panic(fmt.Errorf("encode %T: %w", message, err))
+	}
+	return envelope{to: convertAddress(message.To), payload: payload, isPeriodic: message.IsPeriodic, isPooled: true}
+}
+
+func (message envelope) getPayload() transport.Payload {
+	if message.isPooled {
+		return transport.NewPooledPayload(message.payload)
+	}
+	return transport.NewPayload(message.payload)
 }
 
 // getMaxDelay returns how long the next hop may wait for other messages.

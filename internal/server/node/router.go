@@ -106,6 +106,10 @@ func (router *router) sendMessage(message *pb.Message) {
 	if !router.node.mayExchangeMessages(message.To.GetSite()) {
 		return
 	}
+	if to := message.To; to.GetSite() == router.node.site && to.GetMount() != 0 && to.GetMount() <= lease.MaxMountID && len(message.GetReply().GetGrants()) > 0 {
+		router.routeEnvelope(newPooledEnvelope(message))
+		return
+	}
 	encoded := newEnvelope(message, 0)
 	if encoded.to.site != router.node.site {
 		payload := compressPayload(message, encoded.payload)
@@ -151,7 +155,7 @@ func (router *router) routeEnvelope(message envelope) {
 	switch {
 	case to.mount != 0 && to.mount <= lease.MaxMountID:
 		conn := router.mounts.getConn(mountRoute{to.mount, message.isPeriodic})
-		if conn == nil || !conn.SendDeferred(transport.ServiceShard, transport.NewPayload(message.payload), message.getMaxDelay()) {
+		if conn == nil || !conn.SendDeferred(transport.ServiceShard, message.getPayload(), message.getMaxDelay()) {
 			router.node.metrics.undeliverableMessages.Inc()
 		}
 	case to.node == router.node.number:
