@@ -51,25 +51,50 @@ func (predictor *probePredictor) addPrefix(directory uint64, prefix string) {
 // observeFailedLookup adds a batch if the two previous directories have series of missing names in common that no batch has.
 func (predictor *probePredictor) observeFailedLookup(directory uint64, replayer NameReplayer) {
 	recent := &predictor.recent
-	if predictor.byID[directory] == nil || directory == recent[0] || len(predictor.batches) == maxProbeBatchCount {
+	if predictor.byID[directory] == nil || directory == recent[0] {
 		return
 	}
 	if *recent = [3]uint64{directory, recent[0], recent[1]}; recent[2] == 0 {
 		return
 	}
-	others, known := replayer.ListMissingNames(recent[2]), slices.Concat(predictor.batches...)
-	var batch []workingset.NameBlock
-	for _, block := range replayer.ListMissingNames(recent[1]) {
+	predictor.addBatch(predictor.appendCommonNames(nil, replayer.ListMissingNames(recent[1]), replayer.ListMissingNames(recent[2])))
+}
+
+// appendCommonNames adds to batch those names of the blocks that have failed in both first and second which no batch has.
+func (predictor *probePredictor) appendCommonNames(batch, first, second []workingset.NameBlock) []workingset.NameBlock {
+	for _, block := range first {
+		otherNumbers := workingset.GetNumbers(second, block)
+		if otherNumbers&block.Numbers == 0 || len(batch) == workingset.MaxNameBlockCount {
+			continue
+		}
 		// A name that exists in one of the two has not failed there, so the batch has the union.
-		if otherNumbers := workingset.GetNumbers(others, block); otherNumbers&block.Numbers != 0 {
-			if block.Numbers = (block.Numbers | otherNumbers) &^ workingset.GetNumbers(known, block); block.Numbers != 0 {
-				batch = append(batch, block)
-			}
+		block.Numbers = (block.Numbers | otherNumbers) &^ workingset.GetNumbers(batch, block)
+		for _, known := range predictor.batches {
+			block.Numbers &^= workingset.GetNumbers(known, block)
+		}
+		if block.Numbers != 0 {
+			batch = append(batch, block)
 		}
 	}
-	if len(batch) > 0 {
+	return batch
+}
+
+func (predictor *probePredictor) addBatch(batch []workingset.NameBlock) {
+	if len(batch) > 0 && len(predictor.batches) < maxProbeBatchCount {
 		predictor.batches, predictor.isPending = append(predictor.batches, batch), true
 	}
+}
+
+// addRecordedNames adds what has failed in consecutive directories of set. A related scene's names are thus
+// looked up while the application is still opening its other files.
+func (predictor *probePredictor) addRecordedNames(set *workingset.Set) {
+	var batch, previous []workingset.NameBlock
+	for _, access := range set.Accesses {
+		if names := access.Member.MissingNames; len(names) > 0 {
+			batch, previous = predictor.appendCommonNames(batch, names, previous), names
+		}
+	}
+	predictor.addBatch(batch)
 }
 
 // replayProbes passes the new batches to the NameReplayer, for each directory whose references they match.

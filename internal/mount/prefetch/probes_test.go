@@ -60,3 +60,22 @@ func TestNamesThatFailedForTwoWildcardsAreReplayedForTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesThatFailedInARecordedSetAreReplayedForNewWildcards(t *testing.T) {
+	t.Parallel()
+	sim := newModel(newFileSystem())
+	replayer := recordingNameReplayer{replayed: map[uint64][]string{}}
+	sim.plan.nameReplayer, sim.plan.now = replayer, sim.now
+	set := new(workingset.Set)
+	for _, name := range []string{"earlier/a", "earlier/b"} {
+		series, number := workingset.ParseName("color.2.tx")
+		set.AddMember(workingset.Member{ID: sim.addFile(name, -1)}).MissingNames = workingset.AddName(nil, series, number)
+	}
+	sim.plan.startReplay(setKey{sim.ids["earlier"], "scene"}, set)
+	sim.addFile("shot/c/color.1.tx", 1<<17)
+	sim.addText("shot/scene", "c/color.<N>.tx")
+	sim.runProcess(1, 1, []operation{{"shot/scene", wholeFile, 5 * roundTrip}})
+	if actual := replayer.replayed[sim.ids["shot/c"]]; !slices.Equal(actual, []string{"color.2.tx"}) {
+		t.Errorf("replayed %q, expected the name that the set has in two directories", actual)
+	}
+}

@@ -97,6 +97,9 @@ func (plan *planner) getFollowingReplay() *replay {
 	}
 	started := plan.addReplay(setKey{}, new(workingset.Set))
 	started.follower = &follower{isFollowed: map[uint64]bool{}}
+	for _, running := range plan.replays {
+		started.follower.probes.addRecordedNames(running.set)
+	}
 	return started
 }
 
