@@ -34,3 +34,16 @@ A hint in the reply would come too late, because read-ahead asks for a whole ext
 The target of 0.2 CPU seconds per client is missed. In a profile of the site-cached launch, 37% is encrypting and writing to sockets, 18% the
 shards' replies, of which more than half is copying small files into messages, and 14% reading and verifying extents.
 With 64 clients on 32 idle cores, one run gave 0.84 and 0.52 CPU seconds per client, and 1.15 and 1.13 for the bytes of the busiest node.
+
+Encoding the replies into pooled buffers and sending popular blocks without a copy gained little: 0.70 to 0.69 cold and 0.59 to 0.55 from the cache, in one run each with 64 clients on 32 cores.
+The profile of the site-cached launch is now flat. With 32 clients on five cores, of 0.36 s:
+
+| Share | Work |
+|---|---|
+| 19% | TLS records, half of it AES-GCM and the rest its two copies |
+| 13% | Writes to sockets, half of it the kernel's allocation of pages |
+| 14% | Context switches |
+| 8% | Handshakes, since a client dials each lane at its first use |
+| 7% | Reading and verifying the cache |
+
+The first two are 0.12 s by themselves. The target would need the kernel's TLS with `sendfile`, which crypto/tls does not offer, and fewer connections.

@@ -39,14 +39,14 @@ its round trip and the predictor's timeouts.
 
 | Cause | Change | Its own gain |
 |---|---|---|
-| `resolve_udims` took 1.9 to 2.2 s, against 0.35 s with a recorded set. 60,000 lookups fail, and the lookahead starts anew in each directory. | Names that have failed in two directories of a wildcard are replayed in the others. | See docs/benchmarks.md; 1.76 to 1.43 s on five cores |
+| `resolve_udims` took 1.9 to 2.2 s, against 0.35 s with a recorded set. 60,000 lookups fail, and the lookahead starts anew in each directory. | Names that have failed in two directories of a wildcard are replayed in the others. | 1.3 s on 32 cores. The workers need about a second for all names, which a recorded set hides behind the earlier phases. |
+| A sibling learnt those names only when its own probes began. | They are taken from the running replay's set. | Its `resolve_udims`: 0.59 to 0.33 s on five cores |
+| The attribute lookahead got the references in the order of their discovery, which displaced that of their use. | It gets none. | `read_attributes`: 0.64 to 0.69 s before, 0.32 to 0.52 s after, on 32 cores and together with the names |
 | A text of 1 to 64 KiB was scanned when it was opened, a round trip before its content arrived. If the planner won that race, the references were lost, and guesses ran instead. | The scan waits for the content. | A sibling moved 125 MB instead of 261 MB, in the runs that lost the race |
 | Each level below an asset cost a round trip. | `Load.pushed_bytes`: the owner pushes the small subtree, and a load that races with its push ends at the push. | The first textures are requested after 0.35 s instead of 0.5 s |
 | A file that was opened before its walk arrived had no credit for its rest. | Such a segment needs none. | One round trip of a sibling; not measured alone |
 | Geometry that was found late queued behind textures. | Waiting pages are sorted by their depth. | Not measured alone |
 | A lead of 16 round trips ended before the last 30 MB of textures. The application then stalled, and its credit started 40 MB of guesses. | The lead grows to 32. | 388 to 358 MB |
-
-The first, second and third of these were not what the last entry of this file had expected.
 
 A texture is fetched whole, since nothing tells its tiles. The unseen shot's 320 MB take 2.6 s of the link, after about 0.4 s of dependent round trips.
 Learning the tiles from the first textures was rejected: the application reads them when two thirds have already arrived.

@@ -92,14 +92,20 @@ func TestLoadsOfAPushedSubtreeTakeOneRoundTrip(t *testing.T) {
 			}
 		})
 		sim.runFor(2 * time.Second)
+		// Only the pushes can answer the loads of the subdirectories, which are already waiting.
+		sim.network.isDropped = func(message *pb.Message) bool {
+			return message.GetLoad() != nil && message.To.Site == 1 && message.GetLoad().Fragments[0] != path[1]
+		}
 		duration := far.measureTask(func() {
-			for _, directory := range path[1:] {
+			far.scheduler.RunAll(len(path)-1, func(index int) {
+				directory := path[index+1]
 				load := &pb.Load{Fragments: []uint64{directory}, MaxEntries: 10, PushedBytes: 64 << 10}
 				if reply := far.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_Load{Load: load}}); len(reply.Grants) != 1 || !reply.Grants[0].HasAllEntries {
 					sim.reportViolation("the load of %s returned %v, expected its listing", fragment.Format(directory), reply)
 				}
-			}
+			})
 		})
+		sim.network.isDropped = nil
 		if duration >= 4*longOneWayDelay {
 			sim.reportViolation("the loads of four levels took %v", duration)
 		}

@@ -81,10 +81,11 @@ func TestTextIsScannedOnceItsContentHasArrived(t *testing.T) {
 	t.Parallel()
 	sim := newModel(newFileSystem())
 	target, text := sim.addFile("shot/target.bin", 1<<20), sim.addText("shot/scene", "./target.bin")
-	sim.hasData[text] = false
+	content := sim.contents[text]
+	sim.hasData[text], sim.contents[text] = false, nil
 	sim.plan.observeAccess(&Access{Kind: KindOpen, Inode: sim.inodes[text], Site: ownerSite, MissedSite: ownerSite, MissedAt: sim.now.Add(-roundTrip), time: sim.now})
 	sim.plan.planScans()
-	sim.hasData[text], sim.isChanged = true, true
+	sim.hasData[text], sim.contents[text], sim.isChanged = true, content, true
 	sim.runFor(4 * roundTrip)
 	if running := sim.plan.findReplay(setKey{}); running == nil || running.members[target] == nil {
 		t.Error("the reference was not followed, because the content of its file arrived after the open")

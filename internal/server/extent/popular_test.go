@@ -3,6 +3,8 @@ package extent
 import (
 	"testing"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
 )
 
@@ -41,5 +43,27 @@ func TestReadOfAPopularExtentSurvivesTheNodesItIsRedirectedTo(t *testing.T) {
 	}
 	for range 4 * readsPerNode {
 		requireError(t, site.readExtents(extent), nil)
+	}
+}
+
+func TestPopularBlocksAreFoundAcrossTheirRuns(t *testing.T) {
+	t.Parallel()
+	extent := &pb.Extent{Mount: 1, Sequence: 1, Length: 6*block.Size + 7}
+	data := make([]byte, extent.Length)
+	for index := range data {
+		data[index] = byte(index / 1001)
+	}
+	whole, popular := block.NewRun(block.GetID(extent), data), newPopularBlocks()
+	for _, blocks := range []block.Range{{First: 1, End: 5}, {First: 3, End: 7}} {
+		popular.addBlocks(extent, whole.Slice(blocks))
+	}
+	for first := range uint32(7) {
+		for end := first + 1; end <= 7; end++ {
+			blocks := block.Range{First: first, End: end}
+			found, isHit := popular.findBlocks(extent, blocks)
+			if requireEqual(t, "is a hit", isHit, first > 0); isHit {
+				requireError(t, found.Verify(extent, blocks), nil)
+			}
+		}
 	}
 }
