@@ -151,6 +151,9 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 	case *pb.Message_EnsurePathPinned:
 		return leader.pins.serveEnsurePathPinned(body.EnsurePathPinned)
 	case *pb.Message_FindChildren:
+		if body.FindChildren.GetPinnedLink() != nil {
+			return leader.siteCache.peerPins.serveQuery(body.FindChildren)
+		}
 		return leader.children.serveFindChildren(body.FindChildren)
 	case *pb.Message_FindReferences:
 		return leader.registry.serveFindReferences(body.FindReferences)

@@ -7,16 +7,26 @@ import (
 
 // readPinned answers a read of a remote directory without its owner, or returns nil.
 //
-// The pin has the permissions. An entry is current if this site owns or pins its child: every
+// The pin has the permissions. An entry is current if a site owns or pins its child: every
 // mutation of the entry prepares the child or revokes its pin before it commits.
 func (proxy *siteCache) readPinned(request *pb.Message) *pb.Reply {
 	directory, read := request.Fragment, request.GetRead()
-	if !fragment.IsDirectory(directory) || read.List || proxy.view.GetPin(directory).GetInode() == nil {
+	if !fragment.IsDirectory(directory) || read.List {
 		return nil
 	}
 	grant := &pb.Grant{OwnerSite: proxy.locator.locateFragment(directory).Site, IsPinned: true}
+	link, asksPeers := &pb.ParentLink{Directory: directory, Name: read.Name}, grant.OwnerSite != 0 && proxy.peers.isCutOff(grant.OwnerSite)
+	if proxy.view.GetPin(directory).GetInode() == nil {
+		if !asksPeers {
+			return nil
+		}
+		return proxy.readPeerPin(link, grant)
+	}
 	if len(read.Name) > 0 {
-		entry := proxy.children.findPinnedEntry(&pb.ParentLink{Directory: directory, Name: read.Name})
+		deadline, entry := proxy.env.Now().Add(peerPinTimeout), proxy.children.findPinnedEntry(link)
+		if entry == nil && asksPeers {
+			entry = proxy.peerPins.findEntry(link, deadline)
+		}
 		if entry == nil {
 			return nil
 		}
@@ -34,6 +44,20 @@ func (proxy *siteCache) readPinned(request *pb.Message) *pb.Reply {
 		proxy.pinLeaseLocks.TryGo(proxy.scheduler, directory, func() { proxy.watchPinLeases(directory) })
 	}
 	return proxy.grantor.attachSession(&pb.Reply{Grants: []*pb.Grant{grant}}, session, request)
+}
+
+// readPeerPin completes grant from the pin of another site, or returns nil. It has no lease, since no revocation would reach this site.
+func (proxy *siteCache) readPeerPin(link *pb.ParentLink, grant *pb.Grant) *pb.Reply {
+	pin, entry := proxy.peerPins.readDirectory(link)
+	if pin == nil {
+		return nil
+	}
+	if entry != nil {
+		grant.Entries = []*pb.Entry{entry}
+	}
+	pin.Writer = nil
+	grant.Inode = proxy.cache.AdvancePinnedTimes(pin)
+	return &pb.Reply{Grants: []*pb.Grant{grant}}
 }
 
 // isPinLeasable is true while the owner of directory is cut off. A mount answers a stat from a leased pin too.

@@ -30,6 +30,7 @@ type siteCache struct {
 	writers  *writerQueue
 	grantor  *grantor
 	children *childFinder
+	peerPins *peerPinReader
 	prefetch *prefetchServer
 
 	// reportedCacheBytes is this leader's part of the usage in Config.CacheBudget.
@@ -62,7 +63,7 @@ func newSiteCache(
 ) *siteCache {
 	return &siteCache{
 		termContext: term, table: table, cache: cache, peers: peers, rpc: rpc, locator: locator, registry: registry, writers: writers,
-		grantor: grantor, children: children, prefetch: prefetch,
+		grantor: grantor, children: children, peerPins: newPeerPinReader(term, peers, rpc, children), prefetch: prefetch,
 		fetches: map[uint64]*fetch{}, subjectFetches: map[fetchSubject]*fetch{}, listingFetches: map[uint64]*fetch{}, loads: map[uint64]*remoteLoad{},
 		cachedSets: newLRU[linkKey, cachedSet](maxCachedSetCount), watcherCounts: counterMap{}, recalledWriters: newLRU[uint64, recalledWriter](maxRecentCount),
 		queuedWriters: counterMap{},

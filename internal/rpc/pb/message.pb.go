@@ -5553,8 +5553,12 @@ type FindChildren struct {
 	IgnoresIntents bool `protobuf:"varint,2,opt,name=ignores_intents,json=ignoresIntents,proto3" json:"ignores_intents,omitempty"`
 	// subdirectories_of asks for the subdirectories among that directory's first children in the shard.
 	SubdirectoriesOf uint64 `protobuf:"fixed64,3,opt,name=subdirectories_of,json=subdirectoriesOf,proto3" json:"subdirectories_of,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// pinned_link asks instead for the receiver's path pin on that directory, in Reply.grants. If it has one, or with needs_no_pin, the
+	// reply also has the entry of that name if the receiver's site owns or pins the child.
+	PinnedLink    *ParentLink `protobuf:"bytes,240,opt,name=pinned_link,json=pinnedLink,proto3" json:"pinned_link,omitempty"`
+	NeedsNoPin    bool        `protobuf:"varint,241,opt,name=needs_no_pin,json=needsNoPin,proto3" json:"needs_no_pin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindChildren) Reset() {
@@ -5606,6 +5610,20 @@ func (x *FindChildren) GetSubdirectoriesOf() uint64 {
 		return x.SubdirectoriesOf
 	}
 	return 0
+}
+
+func (x *FindChildren) GetPinnedLink() *ParentLink {
+	if x != nil {
+		return x.PinnedLink
+	}
+	return nil
+}
+
+func (x *FindChildren) GetNeedsNoPin() bool {
+	if x != nil {
+		return x.NeedsNoPin
+	}
+	return false
 }
 
 type ChildLink struct {
@@ -6112,11 +6130,15 @@ const file_message_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +
 	"is_renewal\x18\x02 \x01(\bR\tisRenewal\x12\"\n" +
-	"\rmay_be_unused\x18d \x01(\bR\vmayBeUnused\"\x8e\x01\n" +
+	"\rmay_be_unused\x18d \x01(\bR\vmayBeUnused\"\xe7\x01\n" +
 	"\fFindChildren\x12(\n" +
 	"\x05links\x18\x01 \x03(\v2\x12.roamfs.ParentLinkR\x05links\x12'\n" +
 	"\x0fignores_intents\x18\x02 \x01(\bR\x0eignoresIntents\x12+\n" +
-	"\x11subdirectories_of\x18\x03 \x01(\x06R\x10subdirectoriesOf\"N\n" +
+	"\x11subdirectories_of\x18\x03 \x01(\x06R\x10subdirectoriesOf\x124\n" +
+	"\vpinned_link\x18\xf0\x01 \x01(\v2\x12.roamfs.ParentLinkR\n" +
+	"pinnedLink\x12!\n" +
+	"\fneeds_no_pin\x18\xf1\x01 \x01(\bR\n" +
+	"needsNoPin\"N\n" +
 	"\tChildLink\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
 	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry*l\n" +
@@ -6377,12 +6399,13 @@ var file_message_proto_depIdxs = []int32{
 	72,  // 118: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
 	53,  // 119: roamfs.Transfer.rows:type_name -> roamfs.Row
 	90,  // 120: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	72,  // 121: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	122, // [122:122] is the sub-list for method output_type
-	122, // [122:122] is the sub-list for method input_type
-	122, // [122:122] is the sub-list for extension type_name
-	122, // [122:122] is the sub-list for extension extendee
-	0,   // [0:122] is the sub-list for field type_name
+	90,  // 121: roamfs.FindChildren.pinned_link:type_name -> roamfs.ParentLink
+	72,  // 122: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	123, // [123:123] is the sub-list for method output_type
+	123, // [123:123] is the sub-list for method input_type
+	123, // [123:123] is the sub-list for extension type_name
+	123, // [123:123] is the sub-list for extension extendee
+	0,   // [0:123] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
