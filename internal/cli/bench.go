@@ -36,6 +36,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchNodeKillCommand(),
 		newBenchInterferenceCommand(),
 		newBenchSealCommand(),
+		newBenchProtectCommand(),
 		newBenchRegressionCommand(),
 		newBenchTrialCommand(),
 	)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -63,12 +64,12 @@ func (r *sealRun) measureLiveSnapshot(ctx context.Context) error {
 		float64(max(storedBytes, sentBytes)) <= maxIncrementRatio*float64(changedBytes),
 		"%s stored and %s sent, for %d files with %s of changes", humanize.IBytes(storedBytes), humanize.IBytes(sentBytes), len(changed), humanize.IBytes(changedBytes))
 
-	longestSave, err := r.saveDuring(ctx, writer, changed, func() error { return takeSnapshot("copy_beside_writers") })
+	saves, err := r.saveDuring(ctx, writer, changed, func() error { return takeSnapshot("copy_beside_writers") })
 	if err != nil {
 		return err
 	}
-	r.report.addTarget(fmt.Sprintf("a snapshot stalls no save for over %s", maxSnapshotStall), longestSave <= maxSnapshotStall,
-		"the longest save of %d writers took %.3f s", liveWriterCount, longestSave.Seconds())
+	r.report.addTarget(fmt.Sprintf("a snapshot stalls no save for over %s", maxSnapshotStall), saves.longestSave <= maxSnapshotStall,
+		"the longest save of %d writers took %.3f s", liveWriterCount, saves.longestSave.Seconds())
 	return errors.Join(sealer.RemoveSealed(ctx, "/first_copy"), sealer.RemoveSealed(ctx, "/incremental_copy"), sealer.RemoveSealed(ctx, "/copy_beside_writers"))
 }
 
@@ -81,8 +82,16 @@ func (r *sealRun) countSentBytes() (uint64, error) {
 	return uint64(status.Links[0].BytesAToB), nil
 }
 
+// saveSummary is the result of saveDuring. rate is in saves per second.
+type saveSummary struct {
+	longestSave time.Duration
+	rate        float64
+}
+
 // saveDuring saves the files with indices, without a pause, until run returns.
-func (r *sealRun) saveDuring(ctx context.Context, writer *client.Client, indices []int, run func() error) (longestSave time.Duration, err error) {
+func (r *sealRun) saveDuring(ctx context.Context, writer *client.Client, indices []int, run func() error) (saves saveSummary, err error) {
+	var saveCount atomic.Int64
+	startTime := time.Now()
 	running, stop := context.WithCancel(ctx)
 	var writers errgroup.Group
 	longestSaves := make([]time.Duration, liveWriterCount)
@@ -94,6 +103,7 @@ func (r *sealRun) saveDuring(ctx context.Context, writer *client.Client, indices
 					return err
 				}
 				longestSaves[thread] = max(longestSaves[thread], time.Since(start))
+				saveCount.Add(1)
 			}
 			return nil
 		})
@@ -101,5 +111,5 @@ func (r *sealRun) saveDuring(ctx context.Context, writer *client.Client, indices
 	err = run()
 	stop()
 	err = errors.Join(err, writers.Wait())
-	return slices.Max(longestSaves), err
+	return saveSummary{slices.Max(longestSaves), float64(saveCount.Load()) / time.Since(startTime).Seconds()}, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/protocol/sealedtree"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -20,9 +21,44 @@ import (
 // scheduledSnapshotTimeout is longer than defaultSealTimeout, because a snapshot freezes nothing and nobody waits for it.
 const scheduledSnapshotTimeout = 30 * time.Minute
 
-// Protect sets the policy of directory, or removes it if policy is nil. Its snapshots are taken with the rights of caller.
-func (volume *Volume) Protect(ctx context.Context, caller *pb.Credentials, directory uint64, policy *pb.Protection) error {
+// ProtectRequest describes a policy.
+type ProtectRequest struct {
+	SnapshotDirectory   Attributes
+	Interval, Retention time.Duration
+	// CopySites has names of sites.
+	CopySites []string
+}
+
+// buildPolicy requires that caller may list the snapshot directory and add names to it. It returns nil if request is.
+func (volume *Volume) buildPolicy(caller *pb.Credentials, request *ProtectRequest) (*pb.Protection, error) {
+	if request == nil {
+		return nil, nil
+	}
+	target := request.SnapshotDirectory
+	err := permission.CheckAccess(caller, permission.Read|permission.Write|permission.Search, target.GetPermissions())
+	if !fragment.IsDirectory(target.ID) {
+		err = syscall.ENOTDIR
+	} else if target.IsSealed {
+		err = syscall.EROFS
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the snapshot directory: %w", err)
+	}
+	policy := &pb.Protection{IntervalNs: int64(request.Interval), RetentionNs: int64(request.Retention), SnapshotDirectory: target.ID}
+	sites, err := volume.config.Connection.GetConfig().FindSiteNumbers(request.CopySites)
+	for _, site := range sites {
+		policy.CopySites |= 1 << site
+	}
+	return policy, err
+}
+
+// Protect sets the policy of directory, or removes it if request is nil. Its snapshots are taken with the rights of caller.
+func (volume *Volume) Protect(ctx context.Context, caller *pb.Credentials, directory uint64, request *ProtectRequest) error {
+	caller = volume.getEffectiveCaller(caller)
+	policy, err := volume.buildPolicy(caller, request)
 	switch {
+	case err != nil:
+		return err
 	case !fragment.IsDirectory(directory):
 		return fmt.Errorf("only a directory can be protected: %w", syscall.ENOTDIR)
 	case fragment.IsSealed(directory):
@@ -34,7 +70,7 @@ func (volume *Volume) Protect(ctx context.Context, caller *pb.Credentials, direc
 			time.Duration(policy.GetIntervalNs()), state.MinProtectionInterval, time.Duration(policy.GetRetentionNs()), state.MaxProtectionDuration, syscall.EINVAL)
 	}
 	change := &pb.Operation{Fragment: directory, Kind: &pb.Operation_SetProtection{SetProtection: &pb.SetProtection{Protection: policy}}}
-	_, err := volume.session.MutateWithRecall(ctx, newUpdate(volume.getEffectiveCaller(caller), change))
+	_, err = volume.session.MutateWithRecall(ctx, newUpdate(caller, change))
 	if errors.Is(err, syscall.EPERM) {
 		return fmt.Errorf("only root, the user who has set the policy and, if there is none, the owner of the directory may change it: %w", err)
 	}

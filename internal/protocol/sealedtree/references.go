@@ -63,14 +63,21 @@ func (build *builder) findKeeper(source uint64, remainingSites uint32) (site uin
 	return append(completeSites, ownerSite)[0], err
 }
 
-// findLostFile returns an error that names a file whose extents of a removed site cannot be staged, or nil.
-func (build *builder) findLostFile() error {
-	nodes := slices.DeleteFunc(slices.Clone(build.nodes), func(node *builtNode) bool { return !node.hasRemovedExtents })
+// findLostFile returns an error that names a file whose extents cannot be staged, or nil. Without searchesAll, it tries
+// only the files with extents of a removed site.
+func (build *builder) findLostFile(searchesAll bool) error {
+	nodes := slices.DeleteFunc(slices.Clone(build.nodes), func(node *builtNode) bool {
+		return !node.hasRemovedExtents && (!searchesAll || len(node.Inode.Slices) == 0)
+	})
 	return build.cluster.RunAll(len(nodes), maxConcurrentReferences, func(index int) error {
-		if err := addReferences(build.cluster, batchReferences(listNodeExtents(nodes[index].SealedNode), build.draft, 0)); err != nil {
+		switch err := addReferences(build.cluster, batchReferences(listNodeExtents(nodes[index].SealedNode), build.draft, 0)); {
+		case err == nil:
+			return nil
+		case nodes[index].hasRemovedExtents:
 			return fmt.Errorf("%q had bytes at a removed site; if \"roamfs fsck --repair\" lists it or its sealed tree as incomplete, replace or remove that: %w", build.formatPath(nodes[index]), err)
+		default:
+			return fmt.Errorf("%q: %w", build.formatPath(nodes[index]), err)
 		}
-		return nil
 	})
 }
 

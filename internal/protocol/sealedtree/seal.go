@@ -128,7 +128,7 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 		}
 	}
 	if err := addReferences(build.cluster, batches); err != nil {
-		return nil, sourceLoss{cmp.Or(build.findLostFile(), err)}
+		return nil, sourceLoss{cmp.Or(build.findLostFile(errors.Is(err, syscall.EIO)), err)}
 	}
 	return seal, startCopies(build.cluster, extents, build.draft, seal.CopySites)
 }

@@ -116,6 +116,8 @@ type audit struct {
 	seals map[uint64]*pb.Seal
 	// isReported keeps damage that several suspects lead to from being counted twice.
 	isReported map[string]bool
+	// detailFragments has finding.fragment for each element of report.Details.
+	detailFragments []uint64
 }
 
 type siteShard struct{ site, shard uint32 }
@@ -162,6 +164,9 @@ func (audit *audit) scanCluster(ctx context.Context) (*Report, error) {
 	audit.report.SealedTrees = len(audit.seals)
 	audit.recheckSuspects(ctx, audit.takeSuspects(0))
 	audit.checkCycles(ctx, 0)
+	if audit.damage == nil {
+		audit.addDetailPaths(ctx)
+	}
 	slices.Sort(audit.report.Details)
 	return &audit.report, ctx.Err()
 }
@@ -224,6 +229,8 @@ const (
 type finding struct {
 	kind            findingKind
 	subject, detail string
+	// fragment, if not 0, is named in subject. Its path is added to the description.
+	fragment uint64
 	// evidence holds the epochs and versions that the finding rests on.
 	evidence string
 }
@@ -244,7 +251,7 @@ func (audit *audit) addFinding(found *finding) {
 		danglingEntry: &report.DanglingEntries, corrupt: &report.Corrupt,
 	}[found.kind]++
 	if len(report.Details) < maxDetailCount {
-		report.Details = append(report.Details, description)
+		report.Details, audit.detailFragments = append(report.Details, description), append(audit.detailFragments, found.fragment)
 	}
 }
 

@@ -3,6 +3,7 @@ package fsck
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path"
 	"slices"
 
@@ -63,8 +64,25 @@ type ancestry struct {
 	isChanging map[uint64]bool
 }
 
-// readAncestry reads one level per round. plannedLinks replaces the links of its fragments.
+// addDetailPaths appends to each detail the path of its fragment, if that has one.
+func (audit *audit) addDetailPaths(ctx context.Context) {
+	tree, _ := collectAncestry(makeSelfNames(audit.detailFragments), nil, func(ids []uint64) (*reading, error) {
+		return audit.readSuspects(ctx, makeOwnerSuspects(ids)), nil
+	})
+	for index, id := range audit.detailFragments {
+		if tree.hasPath(id) {
+			audit.report.Details[index] += fmt.Sprintf(" (%q)", tree.formatPath(lookupKey{fragment: id}))
+		}
+	}
+}
+
+// readAncestry is collectAncestry that fails if a shard is unreachable.
 func (recovery *Recovery) readAncestry(ctx context.Context, names []lookupKey, plannedLinks map[uint64]*pb.ParentLink) (tree ancestry, err error) {
+	return collectAncestry(names, plannedLinks, func(ids []uint64) (*reading, error) { return recovery.readFragments(ctx, ids) })
+}
+
+// collectAncestry reads one level per round. plannedLinks replaces the links of its fragments.
+func collectAncestry(names []lookupKey, plannedLinks map[uint64]*pb.ParentLink, readFragments func(ids []uint64) (*reading, error)) (tree ancestry, err error) {
 	tree = ancestry{map[uint64]*pb.ParentLink{fragment.RootID: nil}, map[uint64]bool{}}
 	var level []uint64
 	addToLevel := func(id uint64) {
@@ -76,7 +94,7 @@ func (recovery *Recovery) readAncestry(ctx context.Context, names []lookupKey, p
 		addToLevel(name.fragment)
 	}
 	for len(level) > 0 {
-		current, readErr := recovery.readFragments(ctx, level)
+		current, readErr := readFragments(level)
 		err, level = cmp.Or(err, readErr), nil
 		for key, sites := range current.fragments {
 			tree.links[key.fragment], tree.isChanging[key.fragment] = cmp.Or(plannedLinks[key.fragment], sites.getLink()), !sites.isSettled()

@@ -173,7 +173,7 @@ func (id ownerSuspect) findDamage(current *reading) *finding {
 func (current *reading) judgeOwners(key lookupKey) *finding {
 	sites := current.fragments[key]
 	owners := sites.listOwners()
-	found := &finding{subject: fragment.Format(key.fragment), evidence: sites.formatEvidence(false)}
+	found := &finding{fragment: key.fragment, subject: fragment.Format(key.fragment), evidence: sites.formatEvidence(false)}
 	// Without the destination's receive cursor, an outbox copy may be one that was installed long ago.
 	if len(owners) > 1 || sites.isComplete() && len(owners)+sites.countTransfers() > 1 {
 		var names []string
@@ -248,7 +248,7 @@ func (name edge) findDamage(current *reading) *finding {
 	}
 	// Each change of the entry also changes the child's version, so a busy directory hides nothing.
 	found := &finding{
-		kind: danglingEntry, subject: fmt.Sprintf("name %q in %s", name.name, fragment.Format(name.directory)),
+		kind: danglingEntry, fragment: name.directory, subject: fmt.Sprintf("name %q in %s", name.name, fragment.Format(name.directory)),
 		detail:   fmt.Sprintf("has an entry for %s, which is absent or has no such link", fragment.Format(name.child)),
 		evidence: directory.formatEvidence(false) + child.formatEvidence(true),
 	}

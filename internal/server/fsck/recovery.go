@@ -233,11 +233,15 @@ func (recovery *Recovery) readKeys(ctx context.Context, suspects []suspect) (*re
 }
 
 func (recovery *Recovery) readFragments(ctx context.Context, ids []uint64) (*reading, error) {
+	return recovery.readKeys(ctx, makeOwnerSuspects(ids))
+}
+
+func makeOwnerSuspects(ids []uint64) []suspect {
 	suspects := make([]suspect, len(ids))
 	for index, id := range ids {
 		suspects[index] = ownerSuspect(id)
 	}
-	return recovery.readKeys(ctx, suspects)
+	return suspects
 }
 
 func (audit *audit) checkCompleteness() error {

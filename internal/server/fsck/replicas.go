@@ -49,7 +49,7 @@ func (candidate extentSuspect) findDamage(current *reading) *finding {
 
 func (candidate extentSuspect) describeReplicas(counts *pb.FsckReplicaCounts, siteName string) *finding {
 	return &finding{
-		kind:    underReplicated,
+		kind: underReplicated, fragment: candidate.file,
 		subject: fmt.Sprintf("extent %x.%d of %s at %s", candidate.extent.Mount, candidate.extent.Sequence, fragment.Format(candidate.file), siteName),
 		detail:  fmt.Sprintf("has %d good, %d missing, %d corrupt and %d unreachable replicas", counts.Durable, counts.Missing, counts.Corrupt, counts.Unknown),
 	}

@@ -113,7 +113,7 @@ func (audit *audit) checkFragment(id uint64, sites observation, extents []extent
 	owners, transferCount := sites.listOwners(), sites.countTransfers()
 	for _, owner := range owners {
 		if damage := owner.record.Damage; damage != "" {
-			audit.addFinding(&finding{kind: corrupt, subject: fragment.Format(id), detail: "is inconsistent: " + damage})
+			audit.addFinding(&finding{kind: corrupt, fragment: id, subject: fragment.Format(id), detail: "is inconsistent: " + damage})
 		}
 	}
 	audit.mutex.Lock()

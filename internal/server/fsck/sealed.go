@@ -106,7 +106,7 @@ func (candidate sealSuspect) findDamage(current *reading) *finding {
 	if !sites.isSettled() || !slices.ContainsFunc(sites, func(stored siteRecord) bool { return isSealedTree(stored.record) }) {
 		return nil
 	}
-	found := &finding{subject: fmt.Sprintf("%s at %s", fragment.Format(candidate.root), current.getSiteName(candidate.site)), evidence: sites.formatEvidence(true)}
+	found := &finding{fragment: candidate.root, subject: fmt.Sprintf("%s at %s", fragment.Format(candidate.root), current.getSiteName(candidate.site)), evidence: sites.formatEvidence(true)}
 	switch {
 	case candidate.foundCount < candidate.expectedCount:
 		found.kind, found.detail = corrupt, fmt.Sprintf("has references to %d of its %d extents", candidate.foundCount, candidate.expectedCount)
