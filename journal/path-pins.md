@@ -84,6 +84,20 @@ Unused pins of a deep path are still dropped one level per search.
 A pin has the times of its grant. Using the newer of it and the cached inode is not enough, since that may be evicted, or never stored
 for lack of a lease. Each cache therefore records the newest times of the directories that list a pin, 16,384 per shard. Any other inode is older than the pin.
 
+## An outage hid a third site's files
+With vancouver down, which owned `/show`, tokyo could not open london's shot below it. London had a pin on each directory of that path, and the shot's link.
+A stored pin is current wherever it is, because the owner revokes all of them before a change. So tokyo now asks its peers, and the model checks each answer against the history (`TestPinsOfPeersServeNoStaleName`).
+
+| Option | Result |
+|---|---|
+| Each site pins all upper directories | Not built. It needs a rule for "upper", and any site's outage would then block their renames. |
+| The asking site stores the peer's pin | Wrong: the owner does not list it, so it would never be revoked. |
+| The peer leases its pin on | Not built. It would save the round trips of repeated walks, at the price of a second kind of nested lease. |
+| One query per step, without a lease (chosen) | A directory that the site pins itself costs one round trip for its entry, and none while the mount has a lease on the child. Any other costs two in each walk. |
+
+The pin and the child need not be at one site: a shot that moves during the outage cannot pin its path. A lookup that nobody can answer is now refused a round trip later,
+so the refusal is remembered for 2 s. A peer searches its shards only for a directory that some site pins, or each refused lookup would occupy all shards of all sites.
+
 # Open files that are unlinked
 The first design had recall acknowledgements report open files. A mount can have a file open without a
 lease, if the file is contended or the lease was evicted, and then nobody asks it. Instead the mount

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -198,4 +199,21 @@ func TestScrubRepairsCorruptReplicas(t *testing.T) {
 	}
 	harness.RequireNoError(t, fixture.checkContent())
 	fixture.cluster.RequireCleanAudit("vancouver-1")
+}
+
+func TestFsckAndRestoreNameADamagedFileByItsPath(t *testing.T) {
+	topology := buildTopology(2, 1)
+	topology.SetRTT(0)
+	cluster := harness.StartCluster(t, topology)
+	fixture := &corruptionFixture{t: t, cluster: cluster}
+	fixture.writeFile(1)
+	shot := cluster.GetPath("vancouver-1", "shot")
+	harness.RequireNoError(t, errors.Join(os.Mkdir(shot, 0o755), os.Rename(cluster.GetPath("vancouver-1", "file"), shot+"/frame")))
+	cluster.RunCommand("seal", shot, "--as", cluster.GetPath("vancouver-1", "snapshot"))
+	for _, node := range firstSiteNodes {
+		fixture.corruptBlock(node, 5)
+	}
+	expectOutput(t, exec.Command(string(harness.Program), "fsck", shot), false, `("/shot/frame")`)
+	// This takes a snapshot whose extents must be at tokyo.
+	expectOutput(t, exec.Command(string(harness.Program), "restore", cluster.GetPath("tokyo-1", "snapshot"), cluster.GetPath("tokyo-1", "restored")), false, `"frame": `)
 }

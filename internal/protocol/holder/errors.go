@@ -19,6 +19,9 @@ var (
 	ErrClosed = fmt.Errorf("client is closed: %w", syscall.ENOTCONN)
 )
 
+// ErrExtentLost accompanies EHOSTUNREACH if a request needed an extent of which no site has a good replica.
+var ErrExtentLost = errors.New("no site has a good replica")
+
 // IsOutcomeUnknown reports whether the mutation that failed with err may have taken effect.
 func IsOutcomeUnknown(err error) bool {
 	return errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.EINTR) || errors.Is(err, ErrClosed)
@@ -45,6 +48,9 @@ func convertReplyCode(reply *pb.Reply) error {
 	case pb.Code_CODE_FENCED:
 		return ErrFenced
 	case pb.Code_CODE_UNREACHABLE:
+		if reply.Errno == uint32(syscall.ENODATA) {
+			return fmt.Errorf("%s: %w: %w", reply.Detail, ErrExtentLost, syscall.EHOSTUNREACH)
+		}
 		return fmt.Errorf("%s: %w", reply.Detail, syscall.EHOSTUNREACH)
 	default:
 		return fmt.Errorf("unexpected reply code %v (%s): %w", reply.Code, reply.Detail, syscall.EIO)

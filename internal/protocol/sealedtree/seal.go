@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -128,7 +129,7 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 		}
 	}
 	if err := addReferences(build.cluster, batches); err != nil {
-		return nil, sourceLoss{cmp.Or(build.findLostFile(errors.Is(err, syscall.EIO)), err)}
+		return nil, sourceLoss{cmp.Or(build.findLostFile(errors.Is(err, holder.ErrExtentLost)), err)}
 	}
 	return seal, startCopies(build.cluster, extents, build.draft, seal.CopySites)
 }
