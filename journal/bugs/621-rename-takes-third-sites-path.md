@@ -6,13 +6,11 @@
 
 **Fix.** Such a rename asks each site whose path it changes to pin the new parents before the decision, and is refused if one cannot. That follows the checks of the links, so the moved directory is not on the path that it waits for.
 
-The rename of another site's *file* into such a directory still succeeds, and that site cannot walk to it until the heal. It could not enter the directory before either, and a refusal would fail saves by rename for a placement that no application sees.
+The rename of another site's *file* into such a directory still succeeds. A refusal would fail saves by rename for a placement that no application sees.
 
 **Cost.** One round trip for such a rename, only in a cut. A site that still has an unused pin on the moved directory can refuse it too.
 
 **Tests.** `TestRenameInCutKeepsThePathOfThirdSite`, `history/rename_in_cut_takes_third_site_path`.
-With `--file`, that script shows the rename of a file, and is an expected failure. The site cannot get a pin from the cut-off owner, so either the rename or the later walk must be refused,
-unless sites pass on their own pins, which was not tried.
-
-That walk reads a directory of the cut-off site. Its owner changes it without waiting for a site that has no pin, so an answer from london's own state could be stale. A refusal of the rename was not built: a file's rename checks no ancestor,
-so its coordinator does not learn of the cut, and each such rename would need a round trip for pins, also without one. So the file case has no failed attempt, and its proof covers only the walk without another site's pin.
+With `--file`, that script shows the rename of a file. That stayed open at first: the site cannot get a pin from the cut-off owner, and an answer from its own state could be stale.
+A refusal of the rename was not built, because a file's rename checks no ancestor, and each would need a round trip for pins. The site now walks that path by
+[the pins of its peers](../path-pins.md#an-outage-hid-a-third-sites-files): the site that has renamed the file has them, or owns the directory.
