@@ -14,7 +14,7 @@ import (
 // isPermittedReadOnly reports whether the holder of a read-only certificate may send message, which authorizeMessage has accepted.
 func isPermittedReadOnly(message *pb.Message) bool {
 	switch body := message.Body.(type) {
-	case *pb.Message_Read, *pb.Message_ReadPage, *pb.Message_Load, *pb.Message_Inspect, *pb.Message_FindChildren,
+	case *pb.Message_Read, *pb.Message_ReadPage, *pb.Message_Load, *pb.Message_Inspect, *pb.Message_FindChildren, *pb.Message_Totals,
 		*pb.Message_Heartbeat, *pb.Message_NodeHeartbeat, *pb.Message_RecallAck, *pb.Message_Reply:
 		return true
 	case *pb.Message_WorkingSet: // One without content asks for a set.
