@@ -204,6 +204,7 @@ func TestCloseReportsItsDeadline(t *testing.T) {
 	requireSuccess(t, err)
 	requireSuccess(t, near.WriteFile(ctx, "/file", nil, 0o644))
 	requireSuccess(t, near.Hold(ctx, "/", near.GetSite(), nil))
+	requireSuccess(t, near.Close(ctx)) // A write is saved at once while another client uses its file.
 	_, err = openFile(t, far, "/file", os.O_WRONLY).Write([]byte("unsaved"))
 	requireSuccess(t, err)
 	cluster.SetSiteDown(2, true)
