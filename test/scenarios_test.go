@@ -71,8 +71,8 @@ func TestBenchToolsRunAtBothSites(t *testing.T) {
 }
 
 func TestBenchTakeoverMovesEachShotAndNoOther(t *testing.T) {
-	report := runFailureScenario[bench.Verdicts](t, "takeover", "link", "rsync", "rm", "--sites", "2", "--scale", "0.02", "--rtt", "60ms")
-	if len(report.Requirements) != 3 {
-		t.Errorf("got %+v, expected one target for each of 3 tools", report.Requirements)
+	report := runFailureScenario[bench.Verdicts](t, "takeover", "link", "rsync", "rm", "import", "--sites", "2", "--scale", "0.02", "--rtt", "60ms")
+	if len(report.Requirements) != 6 {
+		t.Errorf("got %+v, expected one target for each of 3 tools and 3 imports", report.Requirements)
 	}
 }

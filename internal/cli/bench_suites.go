@@ -56,7 +56,11 @@ only reported. The programs must be installed.
   artist     three saves of one file by temporary file and rename, 6 s apart
   saves      such saves of random files for 20 s
   frames     24 processes on 4 mounts write frames and logs for 20 s, while vancouver runs
-             ls -l and tail -f`,
+             ls -l and tail -f
+  import     tar x, cp -a and rsync -a of 3,010 small entries at vancouver, beside a copy on the
+             local disk with one fsync for each
+
+All cases together take about five minutes, most of it in pauses and workloads of fixed length.`,
 		bench.ListTakeoverCases(), bench.Launcher.RunTakeover)
 }
 

@@ -56,7 +56,7 @@ var takeoverTools = []takeoverTool{
 	{"rm", `rm -r "$1"`, func(_ *takeoverRun, _ context.Context, root string) error { return checkRemoved(root) }},
 }
 
-// takeoverWorkloads are the cases that measure single calls.
+// takeoverWorkloads are the cases other than takeoverTools. They run after those, because "import" adds files to takeoverRun.scratch.
 var takeoverWorkloads = []struct {
 	name    string
 	measure func(*takeoverRun, context.Context) error
@@ -64,6 +64,7 @@ var takeoverWorkloads = []struct {
 	{"artist", (*takeoverRun).measureArtist},
 	{"saves", (*takeoverRun).measureScatteredSaves},
 	{"frames", (*takeoverRun).measureFarm},
+	{"import", (*takeoverRun).measureImports},
 }
 
 // ListTakeoverCases returns the cases of RunTakeover.
