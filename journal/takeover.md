@@ -64,6 +64,12 @@ That gain was within the noise of 4 busy cores: the log's p95 was 0.61 s before,
 I expected placement to be the rest too, but the later slow calls were all at the new owner. The first create after each `ls -l` recalls the reviewer's lease, for 150 ms under the kernel's directory lock,
 and a listing's pause holds all writers for 250 ms. A directory that was made at the farm's site has the same p95. Withholding that lease from a lister that returns every second was not built.
 
+[remote-listings.md](remote-listings.md#a-farm-beside-a-repeated-listing) has what shortened those stalls.
+
+scenebench's `farm` at scale 0.1 then still had a p95 of 0.71, 0.59 and 1.10 s for its frames, on an idle machine. Its supervisor creates the log about 4 s before the first frame, and any write of another site in the last 5 s
+raised the directory's price to five creates. The kernel admits one create at a time per mount, so two mounts needed three round trips for those, while a quarter of all frames queued behind them.
+Up to eight such writes now count as the job's submission, and do not delay a farm.
+
 ## Sealing after a takeover
 The scripts of bugs 507 and 603 required that a remote `chmod -R` leaves every file with its first site, which a takeover must not. They now require what the loans broke: each owner has its bytes.
 The first also showed a real gap. Files that take longer than a round trip stay, so a publisher's `chmod -R` and `seal` would have tied an asset for good to a site with few of its bytes.

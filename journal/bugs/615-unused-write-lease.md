@@ -13,14 +13,19 @@ too, where the mount does not even know the file. Automatic moves do not ask, so
 
 **Tests.** `TestMoveCommandEndsUnusedWriteLease`, and `test/bugs/history/refused_write_leaves_write_lease.py`.
 
-## Open: a writer that never pauses
+## A writer that never pauses
 
-The independent tester of this fix (a model) showed that a writer which keeps appending at another site still makes `move --wait` fail with `EBUSY` after a minute.
+The independent tester of this fix (a model) showed that a writer which keeps appending at another site still made `move --wait` fail with `EBUSY` after a minute.
 It takes the lease again before the release, and each commit adds an extent that the destination has not staged.
 
 **Attempt, undone.** A move command took the write lease along, as it does that of a silent mount, and asked for no release. A log that was appended to every 10 ms then moved, but not with an `fsync` after each line (Linux 7.3.0).
 And `move --wait` before a planned cut would no longer make the writers save, so the destination could fence them in the cut. That trades a cancelled move, which the brief permits, for lost writes.
 
-**Left to try.** The owner could hold back the file's commits for one round of staging.
+**Fix.** A commanded move that finds such a writer stages the file beside it. It then queues among the file's writers. In its turn it asks for the release, stages what is new, and releases
+the file ahead of other moves. The next write follows the file. The turn ends after 2 s in any case, and the release has its usual checks, so only time depends on it.
 
-**Test.** `history/appender_blocks_move` is an expected failure. Renames that disturb the walk are described with bug [613](613-walk-misses-renamed-file.md).
+**Cost.** The file's writers wait once for a commit, a round trip and the handoff. A file whose lease was only idle is staged twice, the second time without bytes.
+
+**Tests.** `TestMoveCommandMovesAFileWhoseWriterNeverPauses`, and `history/appender_blocks_move`, also with `--fsync`.
+
+**Still open.** A lock of another site than the destination keeps its file, so that script is an expected failure with `--lock`. Renames that disturb the walk are described with bug [613](613-walk-misses-renamed-file.md).

@@ -370,3 +370,26 @@ func TestOutagesDoNotDelayTheFenceOfASilentMount(t *testing.T) {
 		reader.checkDuration("the read", lease.Duration+lease.RenewalInterval, func() { reader.readFragment(files[0], query{}) })
 	})
 }
+
+func TestMoveCommandMovesAFileWhoseWriterNeverPauses(t *testing.T) {
+	for _, writerSite := range []uint32{1, 2} {
+		runScenario(t, func(sim *simulation) {
+			sim.startCluster(topology{siteCount: 3, shardCount: 1, oneWayDelay: longOneWayDelay})
+			mover, writer := sim.startMount(1, largeCacheBytes), sim.startMount(writerSite, largeCacheBytes)
+			_, file := mover.createPopulated("source")
+			sim.forbidsErrors = true
+			mover.runTask(func() { mover.saveFile(file, false) })
+			isStopped := false
+			writer.startTask(func() {
+				for !isStopped {
+					writer.saveFile(file, false)
+				}
+			})
+			sim.runFor(time.Second)
+			mover.startTask(func() { mover.moveFragments(3, file) })
+			sim.waitUntil("the file has moved", 10*time.Second, func() bool { return sim.findOwner(file) == 3 })
+			isStopped = true
+			sim.runFor(2 * time.Second)
+		})
+	}
+}

@@ -21,6 +21,8 @@ const (
 	usedCostFactor    = 2
 	// While another site's last write is less than BaseDwell ago, both also cost writtenMoveCost and what its recent writes would have.
 	writtenMoveCost = 6
+	// Up to maxSetupWriteCount such writes do not delay a farm. They are the submission of its job, which makes a directory and a log.
+	maxSetupWriteCount = 8
 )
 
 const (
@@ -165,8 +167,9 @@ func (record *writeRecord) decidePull(write Write, now clock.Instant) Pull {
 	fileCost, directoryCost := fileMoveCost, directoryMoveCost
 	// The machines of a farm each write little, but none of them is the last.
 	isFarm := record.lastMount != 0 && record.lastMount != write.Mount && now.Sub(record.lastWrite) < BaseDwell
+	followsSetup := isFarm && record.otherWriteCount <= maxSetupWriteCount
 	switch {
-	case record.hasOtherWrite(write.Site, now.Add(-BaseDwell)):
+	case record.hasOtherWrite(write.Site, now.Add(-BaseDwell)) && !followsSetup:
 		lostCount := writtenMoveCost + writeCost*record.otherWriteCount
 		fileCost, directoryCost = fileCost+lostCount, directoryCost+lostCount
 	case write.IsUsedByOthers && !isFarm:

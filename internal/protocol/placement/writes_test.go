@@ -31,6 +31,8 @@ func TestPullWaitsUntilTheWritesHaveCostAsMuchAsTheMove(t *testing.T) {
 		"attributes":            {write: Write{Kind: KindAttributes, File: 9}, expectedFile: 2},
 		"removals":              {write: Write{Kind: KindEntry}, expectedDirectory: 8},
 		"just written":          {earlierSites: []uint32{ownerSite}, pause: time.Second, expectedFile: 3, expectedDirectory: 4},
+		"farm just submitted":   {earlierSites: []uint32{ownerSite, ownerSite}, pause: time.Second, isFarm: true, expectedFile: 2, expectedDirectory: 2},
+		"farm, just filled":     {earlierSites: slices.Repeat([]uint32{ownerSite}, 100), pause: time.Second, isFarm: true, expectedFile: 28, expectedDirectory: 28},
 		"just filled":           {earlierSites: slices.Repeat([]uint32{ownerSite}, 100), pause: time.Second, expectedFile: 28, expectedDirectory: 28},
 		"contended":             {earlierSites: []uint32{writerSite, ownerSite}, pause: time.Minute},
 		"long ago":              {earlierSites: []uint32{ownerSite, writerSite, ownerSite}, pause: time.Hour, expectedFile: 1, expectedDirectory: 2},

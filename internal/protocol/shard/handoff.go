@@ -46,6 +46,7 @@ type move struct {
 	hasProbed bool
 	// hasCompacted states that the attempt has tried to drop the dead bytes of its file.
 	hasCompacted bool
+	turn         turnState
 	// rowBytes estimates the cost of the rows that the release transfers.
 	rowBytes int
 	// entryCopy is nil unless the fragment is a large directory. isCopied states that it is fit for the next release.
@@ -298,7 +299,7 @@ func (handoffs *handoffManager) stageBatch(channel *channel, queue *[]*move) {
 			handoffs.recallBeforeStaging(attempt, inode)
 			continue
 		}
-		isMovable := inode != nil && state.IsMovable(inode, nil, channel.site, attempt.candidate.SilentMounts...)
+		isMovable := inode != nil && state.IsMovable(attempt.planTurn(inode), nil, channel.site, attempt.candidate.SilentMounts...)
 		if inode != nil && !isMovable && !attempt.hasProbed {
 			handoffs.probeBeforeStaging(attempt, inode)
 			continue
@@ -345,9 +346,12 @@ func (handoffs *handoffManager) stageBatch(channel *channel, queue *[]*move) {
 		}
 	}
 	for _, attempt := range batch {
-		attempt.isStaged = true
+		if attempt.isStaged = attempt.turn != turnNeeded; attempt.isStaged {
+			channel.staged = append(channel.staged, attempt)
+		} else {
+			handoffs.finishInTurn(attempt)
+		}
 	}
-	channel.staged = append(channel.staged, batch...)
 	handoffs.startChannel(channel.peer)
 }
 

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """A program that keeps appending to an open log makes "move --wait" of its directory fail with EBUSY after a minute.
 
-With --fsync, the program saves each line. With --control, it has closed the log before the move.
+With --fsync, the program saves each line, and with --lock it holds a lock on the log. With --control, it has closed the log before the move.
 """
-import multiprocessing, os, sys, time
+import fcntl, multiprocessing, os, sys, time
 from pathlib import Path
 from history_common import report_result, run_reproduction
 
@@ -14,6 +14,8 @@ def get_line(index):
 
 def append_lines(path, stop, line_count):
     descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
+    if "--lock" in sys.argv:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
     while not stop.wait(0.01):
         os.write(descriptor, get_line(line_count.value))
         if "--fsync" in sys.argv:
