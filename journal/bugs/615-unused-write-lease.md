@@ -24,6 +24,8 @@ And `move --wait` before a planned cut would no longer make the writers save, so
 **Fix.** A commanded move that finds such a writer stages the file beside it. It then queues among the file's writers. In its turn it asks for the release, stages what is new, and releases
 the file ahead of other moves. The next write follows the file. The turn ends after 2 s in any case, and the release has its usual checks, so only time depends on it.
 
+**Found on the way.** `TestFailoverInCutDelaysNoRefusal` refused a move after 5.1 s. A failed move slept for the 200 ms between retries before it answered, both before and after the failover. It now answers at once.
+
 **Cost.** The file's writers wait once for a commit, a round trip and the handoff. A file whose lease was only idle is staged twice, the second time without bytes.
 
 **Tests.** `TestMoveCommandMovesAFileWhoseWriterNeverPauses`, and `history/appender_blocks_move`, also with `--fsync`.

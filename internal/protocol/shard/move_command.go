@@ -57,7 +57,7 @@ func (placer *placer) serveMove(request *pb.Message) *pb.Reply {
 	default:
 		// The caller asks again, and the destination then confirms its pins and extents.
 		failure = placer.handoffs.waitForMoves(placer.handoffs.startMoves(placer.peers.getPeer(peer.site), candidates))
-		if placer.view.IsOwned(request.Fragment) {
+		if failure == nil && placer.view.IsOwned(request.Fragment) {
 			placer.scheduler.Sleep(moveRetryDelay)
 		}
 	}

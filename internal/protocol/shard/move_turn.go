@@ -52,18 +52,20 @@ func (handoffs *handoffManager) finishInTurn(attempt *move) {
 	handoffs.scheduler.Go(func() {
 		defer handoffs.grantor.writers.waitForTurn(file)()
 		deadline := handoffs.env.Now().Add(maxMoveTurnDuration)
+		// The turn is of no use once the destination may be cut off, and it must not delay a refusal.
+		isTurnOver := func() bool { return handoffs.env.Now() >= deadline || handoffs.peers.isSuspect(attempt.channel.site) }
 		if writer := handoffs.view.GetHeader(file).GetWriter(); writer != nil && writer.Site != attempt.channel.site {
 			key := getReleaseKey(file, writer)
-			for handoffs.fencer.startOptionalWatch(key); handoffs.fencer.isWatchNeeded(key) && handoffs.env.Now() < deadline; {
-				handoffs.changed.Wait(handoffs.scheduler, file, deadline)
+			for handoffs.fencer.startOptionalWatch(key); handoffs.fencer.isWatchNeeded(key) && !isTurnOver(); {
+				handoffs.waitForChange(file, livenessPollInterval)
 			}
 		}
 		handoffs.scheduler.Go(func() {
 			handoffs.stageBatch(attempt.channel, &[]*move{attempt})
 			handoffs.prioritizeMove(attempt)
 		})
-		for !attempt.isDone && handoffs.view.IsOwned(file) && handoffs.env.Now() < deadline {
-			handoffs.waitForChange(file, min(deadline.Sub(handoffs.env.Now()), livenessPollInterval))
+		for !attempt.isDone && handoffs.view.IsOwned(file) && !isTurnOver() {
+			handoffs.waitForChange(file, livenessPollInterval)
 		}
 	})
 }
