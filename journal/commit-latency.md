@@ -190,3 +190,23 @@ once per millisecond on a core that has slept. In the mount's profile of `tar x`
 
 Neither gain is beyond the noise of that VM. Not built: running the shard and the log's write on the connection's reader, which would remove most of those `futex` calls, about 9%;
 and fewer than seven entries per directory for `tar x`, which are 7% of this tree's. The target needs about half of the time removed, and no step has that.
+
+## Imports, against a disk with one `fsync` for each entry
+The target is twice that disk's time, or 1.0 to 1.8 ms for each entry. `strace -T` of `tar x` for 1,350 files in 160 directories, on 5 cores of a shared machine, where the disk took 0.9 s:
+
+| Calls | Median, ms | Sum, s |
+|---|---|---|
+| `close`, which is the file's one commit | 1.07 | 1.59 |
+| `openat`, with the lookups and each directory's write lease | 0.45 | 0.87 |
+| A file's writes, times, owner and mode, which are all buffered | 0.12 to 0.21 | 0.90 |
+| `mkdir` | 2.00 | 0.31 |
+| A directory's times, owner and mode | 1.03 to 1.17 | 0.53 |
+
+The commits of the files alone use up 1.8 times the disk's time, so **the target is out of reach while each change is durable when it returns**. `rsync` sets the times and the mode of a closed file and then renames it, which are three more commits.
+
+| Change | Effect | Kept |
+|---|---|---|
+| A write after `fchmod` stays in the buffered create. It had committed that, because the owner applies the attributes last, which would undo the write's time. The create now omits that time. | `rsync`: four commits for each file instead of five | yes |
+| Files of `/proc` are opened without the runtime's poller, and read in one call | Credentials were 12% of the mount's CPU time. The gain was not measured. | yes |
+| `mkdir` brings the new directory's write lease | One of a directory's seven commits, or 4% of the time above. Each `mkdir` of a mount that then dies would block its directory for 3 s. | not built |
+| Buffer the attributes and renames of closed files under the directory's lease | `rsync` would need one commit for each file, but a call would return before its change is durable. | not built |

@@ -43,6 +43,10 @@ In the seeded simulation, the two changes at the owner shorten a turn from 0.56 
 **Still open.** A round takes about 0.45 s for each remote mount with writes above 64 KiB at 150 ms, so about 18 of them exceed 10 s. Executing such writes at the owner would end that, but
 a write above 1 MiB reaches the mount in parts, which only the lease keeps together. A write lease for a whole site, which its leader passes on at LAN speed, was not built.
 
+Four more were rejected on paper. Sending the bytes with the commit would save the round trip of their copy, which raises the limit to about 35 mounts and removes none. Committing before that copy would leave the owner's file without its bytes in a cut.
+Several leases for writers that only overwrite would let a later write be committed first. Moving the file to each site in turn is the bouncing that placement prevents, and a hold forbids it.
+With 24 mounts the script is near the limit, and has passed once on 5 cores.
+
 Renames of one name are serial, and each needs at least one round trip between the sites that own its directories, so enough mounts exceed any limit. [path-pins.md](../path-pins.md#the-probe-and-contended-renames) has the attempts to shorten them.
 
 **Not reproduced.** The slow `copy_file_range` beside appenders. The single stalls of a save during a wipe, of `rsync` after a refusal and of a scene load left no trace, and were not tried again. Neither were contended renames on links of 300 ms or more.
