@@ -25,6 +25,9 @@ boundary and ends at one or at the end of the file; XFS and Btrfs share under th
 offset 0, so the end of the source is left to the kernel too. The truncation precedes the new size, with `FUSE_I_SIZE_UNSTABLE` set, exactly as in `fallocate`. The call is therefore a write until
 its reply, and an extension afterwards.
 
+The kernel ignores lookups during that truncation, and a short `READ` of one of its pages needs a lookup. Beside readers that mapped the file's end, the two waited for each other
+for 2 s, and the `READ` failed. So a call that sets the flag is not served while the mount has pages of the target. The first `READ` of a file can still meet such a call.
+
 Punching zeroes partial pages in place after the reply, whenever its thread runs. The mount drops those two pages again once the call has ended.
 
 ## Holes

@@ -28,7 +28,7 @@ func TestRangeChanges(t *testing.T) {
 		check func(t *testing.T, local, remote string)
 	}{
 		{"sharing", checkCopySharesExtents}, {"random", checkRandomRangeChanges}, {"mapping", checkRangeChangesBesideMappings},
-		{"writer", checkCopyBesideWriter}, {"unnamed", checkUnnamedFile},
+		{"writer", checkCopyBesideWriter}, {"unnamed", checkUnnamedFile}, {"extension", checkExtensionByZeroing},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			local := cluster.GetPath("vancouver-1", test.name)
@@ -124,8 +124,8 @@ func checkRandomRangeChanges(t *testing.T, local, remote string) {
 			err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(offset), int64(length))
 			clear((*model)[min(offset, len(*model)):min(offset+length, len(*model))])
 		case 5:
-			err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE, int64(offset), int64(length))
-			overwrite(model, offset, make([]byte, length))
+			err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE|unix.FALLOC_FL_KEEP_SIZE, int64(offset), int64(length))
+			clear((*model)[min(offset, len(*model)):min(offset+length, len(*model))])
 		default:
 			sourceIndex, sourceOffset := (index+1+random.IntN(fileCount-1))%fileCount, drawOffset()
 			source := openForTest(t, files[site][sourceIndex].Name(), os.O_RDONLY)
@@ -170,6 +170,22 @@ func checkRangeChangesBesideMappings(t *testing.T, local, remote string) {
 	if hole, err := reader.Seek(0, unix.SEEK_HOLE); err != nil || hole != 74*4096 {
 		t.Errorf("the first hole is at %d (%v), expected the first whole block of the punched range", hole, err)
 	}
+}
+
+func checkExtensionByZeroing(t *testing.T, local, remote string) {
+	const size, keptLength = 1 << 20, 100_000
+	content := generateContent(1, size)
+	harness.RequireNoError(t, os.WriteFile(local+"/target", content, 0o644))
+	target := int(openForTest(t, local+"/target", os.O_WRONLY).Fd())
+	harness.RequireNoError(t, unix.Fallocate(target, unix.FALLOC_FL_ZERO_RANGE, keptLength, size))
+	harness.RequireNoError(t, harness.CheckContent(remote+"/target", slices.Concat(content[:keptLength], make([]byte, size))))
+	mapping, err := unix.Mmap(int(openForTest(t, local+"/target", os.O_RDONLY).Fd()), 0, keptLength, unix.PROT_READ, unix.MAP_SHARED)
+	harness.RequireNoError(t, err)
+	if !bytes.Equal(mapping, content[:keptLength]) {
+		t.Errorf("the mapping has other bytes than the %d before the zeroed range", keptLength)
+	}
+	expectErrno(t, "FALLOC_FL_ZERO_RANGE beside pages", unix.Fallocate(target, unix.FALLOC_FL_ZERO_RANGE, 0, 2*size), unix.EOPNOTSUPP)
+	harness.RequireNoError(t, unix.Munmap(mapping))
 }
 
 // checkCopyBesideWriter checks that each copy has one whole version of the source, which is at least the last that had been written.

@@ -54,9 +54,13 @@ func (fs *fileSystem) changeRange(change rangeChange, apply func(ctx context.Con
 
 // zeroRange serves FALLOC_FL_PUNCH_HOLE and FALLOC_FL_ZERO_RANGE. Both leave a hole, because no call reserves space.
 func (fs *fileSystem) zeroRange(request request, input *fuse.FallocateIn) error {
+	keepsSize := input.Mode&unix.FALLOC_FL_KEEP_SIZE != 0
+	if !keepsSize && fs.cache.MayBlockOnFills(request.id, math.MaxUint64) { // The kernel does not compare the range with its size.
+		return syscall.EOPNOTSUPP
+	}
 	change := rangeChange{
 		request: request, file: fs.files.getState(input.Fh), call: fs.beginLockedCall(request, request.id),
-		offset: input.Offset, length: input.Length, keepsSize: input.Mode&unix.FALLOC_FL_KEEP_SIZE != 0,
+		offset: input.Offset, length: input.Length, keepsSize: keepsSize,
 	}
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
@@ -81,7 +85,7 @@ func (fs *fileSystem) copyRange(request request) error {
 	change := rangeChange{request: request, file: fs.files.getState(input.FhOut), offset: input.OffOut}
 	change.request.id = input.NodeIdOut // The node ID of a file is its fragment's.
 	target := change.request.id
-	if input.OffOut&pageMask != 0 || fs.cache.MayHaveStores(request.id) || fs.cache.MayHaveStores(target) {
+	if input.OffOut&pageMask != 0 || fs.cache.MayHaveStores(request.id) || fs.cache.MayHaveStores(target) || fs.cache.MayBlockOnFills(target, input.OffOut+input.Len) {
 		return volume.ErrCannotShare
 	}
 	if earlier := fs.getSplitWrite(target); earlier != nil && earlier.isEndedBy(change.request) { // The call has only the target's lock.

@@ -5,6 +5,13 @@ import "os"
 // After the reply to a copy_file_range(2) or to the zeroing of a range, the kernel truncates the range's pages under the inode's lock, and only
 // then raises its size. Until the reply, such a call is therefore a write, and from then on an extension by fallocate(2).
 
+// MayBlockOnFills reports whether a call that may raise the size of file to end can deadlock with a READ. The kernel ignores each lookup
+// until the call has truncated its range, for which it waits for the pages of that READ, and a short READ needs a lookup.
+func (cache *Cache) MayBlockOnFills(file, end uint64) (mayBlock bool) {
+	cache.updateNode(file, func(node *node) { mayBlock = node.pages.hasHadFills() && end > node.pages.kernel.GetLowerBound() })
+	return mayBlock
+}
+
 // BeginRangeChange precedes call's replacement of length bytes at offset. FinishRangeChange must follow.
 func (cache *Cache) BeginRangeChange(file uint64, call *LockedCall, offset, length uint64) *Write {
 	write := cache.BeginWrite(file, uint32(call.thread), offset, int(length), false)
