@@ -22,6 +22,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
@@ -37,6 +38,9 @@ const (
 	// laneHeartbeat carries the periodic heartbeats and copies of probes. Behind the replies to a busy
 	// client, they would wait long enough to get it refused and fenced. It is above the lanes of package extent.
 	laneHeartbeat transport.Lane = 255
+	// From minUnstripedNodeCount nodes, the large reads from one node share a connection. The nodes then give a reader enough
+	// goroutines to decrypt, and each further connection would cost every node a handshake per machine of a farm.
+	minUnstripedNodeCount = 12
 )
 
 // Connection holds the connections to all nodes of one site. It is safe for concurrent use.
@@ -133,6 +137,9 @@ func (connection *Connection) GetAdminClient() *admin.Client { return connection
 
 // CallNode implements extentclient.LAN.
 func (connection *Connection) CallNode(ctx context.Context, node uint32, lane transport.Lane, request ...[]byte) ([]byte, error) {
+	if lane > extentrpc.LaneFirstStripe && len(connection.GetConfig().GetSite(connection.identity.Site).Nodes) >= minUnstripedNodeCount {
+		lane = extentrpc.LaneFirstStripe
+	}
 	return connection.getPeer(node, lane).Call(ctx, transport.ServiceExtent, request...)
 }
 

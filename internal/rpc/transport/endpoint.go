@@ -250,7 +250,7 @@ func (endpoint *Endpoint) monitorConnections() {
 		conns = slices.AppendSeq(conns[:0], maps.Keys(endpoint.conns))
 		endpoint.mutex.Unlock()
 		for _, conn := range conns {
-			conn.checkLiveness()
+			conn.checkLiveness(conns)
 		}
 		clear(conns)
 		if tickCount%reloadTicks == 0 {

@@ -271,3 +271,25 @@ func TestNodeKeepsTheConnectionOfAStalledMount(t *testing.T) {
 	_, err = conn.Call(t.Context(), serviceEcho)
 	p.requireNoError(err)
 }
+
+func TestStalledConnectionIsKeptWhileAnotherHearsFromTheNode(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	stalledLink, stalledAddress := p.startLink(wan.Shape{})
+	_, otherAddress := p.startLink(wan.Shape{})
+	stalled, other := p.dialAddress(stalledAddress), p.dialAddress(otherAddress)
+	other.SetMinSilenceTimeout(testTimeout)
+	stalledLink.AToB.SetDown(true)
+	result := make(chan error, 1)
+	go func() {
+		_, err := stalled.Call(t.Context(), serviceEcho)
+		result <- err
+	}()
+	for range 60 {
+		_, err := other.Call(t.Context(), serviceEcho)
+		p.requireNoError(err)
+		time.Sleep(50 * time.Millisecond)
+	}
+	stalledLink.AToB.SetDown(false)
+	p.requireNoError(<-result)
+}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	// mountSilenceTicks replaces it at a node's end of a mount's connection, where closing only frees memory. A busy
 	// mount would get no probe and no reply until it has reconnected.
 	mountSilenceTicks = 300
+	// congestedSilenceTicks replaces it while another connection hears from the same node of the site. The node is then
+	// busy or its link is full, and the handshakes of a thousand new connections would add to that.
+	congestedSilenceTicks = 100
 	// mountAckDelayTicks replaces ackDelayTicks at the mount's end, so that its next heartbeat acknowledges a renewal.
 	mountAckDelayTicks = mountSilenceTicks / 6
 	// callPingTicks and idlePingTicks are the silence after which a connection with and without
@@ -101,8 +105,24 @@ func (conn *Conn) getTimeoutTicks() int {
 	return max(conn.liveness.timeoutTicks, minTicks) + allowanceTicks
 }
 
-// checkLiveness runs once per tick.
-func (conn *Conn) checkLiveness() {
+// isSilent reports whether the peer has failed. conns has all connections of the endpoint.
+func (conn *Conn) isSilent(conns []*Conn, timeoutTicks int) bool {
+	if conn.liveness.unansweredTicks < timeoutTicks {
+		return false
+	}
+	isSiteNode := conn.identity.Role == pki.RoleNode && conn.identity.Site == conn.endpoint.GetIdentity().Site
+	if !isSiteNode || conn.liveness.unansweredTicks >= congestedSilenceTicks {
+		return true
+	}
+	// The earliest send that is still unanswered is at least timeoutTicks old, so a node that had failed by then is not excused.
+	cutoff := clock.Now().Add(-time.Duration(timeoutTicks-1) * tickInterval)
+	return !slices.ContainsFunc(conns, func(other *Conn) bool {
+		return other != conn && other.identity == conn.identity && clock.Instant(other.socket.lastRead.Load()) > cutoff
+	})
+}
+
+// checkLiveness runs once per tick. conns has all connections of the endpoint.
+func (conn *Conn) checkLiveness(conns []*Conn) {
 	l := &conn.liveness
 	isReadSuspended := l.isReadSuspended.Load()
 	hasReceived, timeoutTicks := conn.socket.hasReceived.Swap(false), conn.getTimeoutTicks()
@@ -120,7 +140,7 @@ func (conn *Conn) checkLiveness() {
 	switch {
 	case conn.endpoint.credentials.IsRefused(conn.identity, conn.serial), conn.endpoint.credentials.IsEvicted(conn.certified, conn.issueTime):
 		conn.closeWithCause(pki.ErrRevoked)
-	case l.unansweredTicks >= timeoutTicks:
+	case conn.isSilent(conns, timeoutTicks):
 		conn.closeWithCause(ErrPeerSilent)
 	case (isReadSuspended || l.isAnswerOwed.Load()) && l.owedTicks.Add(1) == l.ackDelayTicks:
 		conn.sendSignal(kindAck, 0)

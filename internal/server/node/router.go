@@ -29,6 +29,8 @@ type router struct {
 	relays  relayTable
 	// requestCount is pb.NodeStatus.request_count.
 	requestCount atomic.Uint64
+	// mountBytes is the total length of the messages to mounts, which contain the bytes of small files.
+	mountBytes atomic.Int64
 }
 
 func newRouter(node *Node) *router {
@@ -154,6 +156,7 @@ func (router *router) routeEnvelope(message envelope) {
 	}
 	switch {
 	case to.mount != 0 && to.mount <= lease.MaxMountID:
+		router.mountBytes.Add(int64(len(message.payload)))
 		conn := router.mounts.getConn(mountRoute{to.mount, message.isPeriodic})
 		if conn == nil || !conn.SendDeferred(transport.ServiceShard, message.getPayload(), message.getMaxDelay()) {
 			router.node.metrics.undeliverableMessages.Inc()
