@@ -249,7 +249,10 @@ func (plan *planner) markUsed(running *replay, member *replayedMember, used *Acc
 	}
 	// A read of extents misses their pages, not the member. Pages that were copied only to the site cost a short miss.
 	isMissed := used.MissedAt != 0 && access.IsMember() != (used.Kind == KindRead && len(used.Inode.Slices) > 0)
-	if finishedAt := running.finishedAt[index]; isMissed && finishedAt != 0 && finishedAt.Add(minLossDelay) <= used.MissedAt && (access.IsMember() || plan.isWANStall(used)) {
+	// A lost member of the own site costs one round trip there. After a failover, a whole farm would admit its sets again for those.
+	finishedAt := running.finishedAt[index]
+	isLost := isMissed && finishedAt != 0 && finishedAt.Add(minLossDelay) <= used.MissedAt
+	if isLost && (access.IsMember() && plan.getAccount(used.MissedSite).isWAN || plan.isWANStall(used)) {
 		running.rewindCursor(plan.now)
 	}
 	// References that are never used can exhaust the lead, and the guesses must then take over.

@@ -211,3 +211,15 @@ func TestWindowOfASequentialReaderIsRequestedInOrder(t *testing.T) {
 		t.Errorf("the requests cover only the first %d bytes of the window without a gap", end)
 	}
 }
+
+func TestLostMemberOfTheOwnSiteRewindsNothing(t *testing.T) {
+	t.Parallel()
+	sim := newModel(newFileSystem())
+	file := sim.startWholeFileReplay(1)[0]
+	sim.hasData[file.Id] = true
+	sim.plan.planRequests(sim.now)
+	sim.plan.observeAccess(&Access{Kind: KindLookup, Inode: file, Site: ownSite, MissedSite: ownSite, MissedAt: sim.now.Add(roundTrip), time: sim.now.Add(roundTrip + tick)})
+	if count := sim.plan.replays[0].rewindCount; count != 0 {
+		t.Errorf("the miss caused %d rewinds, expected 0", count)
+	}
+}
