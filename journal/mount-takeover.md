@@ -26,7 +26,7 @@ Stopping to read the device is not enough: expiring a name needs its directory's
 2. New requests of programs are postponed. Page reads still enter, and wait for a lease as in any recall, so the drops skip them. The open files are revoked.
 3. Those reads are postponed too, and the device is no longer read.
 
-A postponed request can hold a lock that step 2 needs, so an attempt has a timeout (0.5 s, doubled up to 8 s), after which all requests are served again.
+A postponed request can hold a lock that step 2 needs, so an attempt has a timeout (1 s, doubled up to 8 s), after which all requests are served again.
 
 ## Measurements
 
@@ -41,6 +41,11 @@ directions, appends, truncations, three kinds of lock, two lock waiters, an unli
 Each repeated attempt had stalled in the revocation of a file that was just truncated. That waits for the inode's lock as proof that the truncation has ended.
 My first guess was that a postponed `SETATTR` or `WRITE` held it, and taking those as the proof changed nothing. It was the `GETATTR` of `lseek(SEEK_END)`, which no field tells from an `fstat`.
 A drain now follows the truncating thread in `/proc` instead, unless a `READ` is waiting.
+
+**The first version cut large writes short.** It saved the buffers with the code of `Volume.Close`, which releases each write lease at once, although step 1 still serves requests. A call of 4 MiB that was between
+two parts then returned a short count, in 1 of 10 takeovers beside three streaming writers; the load above had too few such calls to show it. That code also skips the write-back of mapped pages.
+Step 1 now commits and keeps the leases, and step 2 releases them as a recall does. At first that added 500 ms, in which the release waited for the page reads that the drain holds back.
+Afterwards, 14 takeovers beside those writers, one of them over a link of 150 ms, and a loop of Git commands failed no call. They paused for 346 to 562 ms, which is the remote save.
 
 With 202,000 inodes in the kernel's cache and 1,000 open files, the pause was 1.2 to 1.4 s. At first the mount was silent towards its nodes for all of that, so from about 450,000 inodes it would
 have lost contended locks. The inodes now go in a message of their own, while the predecessor still answers.

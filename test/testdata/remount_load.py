@@ -102,6 +102,19 @@ def save_files(writer, reader, name):
         time.sleep(0.02)
 
 
+def write_in_parts():
+    """The kernel splits each of these calls, and a drain often meets one between two parts."""
+    length = 4 << 20
+    descriptor, contents = os.open(f"{LOCAL}/parts", os.O_RDWR | os.O_CREAT), [bytes([value]) * length for value in range(2)]
+    for content in itertools.cycle(contents):
+        expect_equal(os.pwrite(descriptor, content, 0), length, "the written length")
+        assert os.pread(descriptor, length, 0) == content, "a read differs from the write before it"
+        if not (yield):
+            break
+        time.sleep(0.01)
+    assert read_file(f"{REMOTE}/parts") == content, "the file differs from the last write"
+
+
 def append_lines():
     descriptor, expected = os.open(f"{LOCAL}/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), bytearray()
     while (yield):
@@ -247,7 +260,7 @@ def main():
     workers = []
     for steps in [
         transfer_balances(LOCAL, "local"), transfer_balances(REMOTE, "remote"), store_into_mapping(), write_counter(), read_counter(),
-        save_files(LOCAL, REMOTE, "outgoing"), save_files(REMOTE, LOCAL, "incoming"), append_lines(), resize_file(), keep_references(), wait_for_lock(),
+        save_files(LOCAL, REMOTE, "outgoing"), save_files(REMOTE, LOCAL, "incoming"), write_in_parts(), append_lines(), resize_file(), keep_references(), wait_for_lock(),
     ]:
         counters = context.RawValue(ctypes.c_long), context.RawValue(ctypes.c_double)
         workers.append((context.Process(target=run_worker, args=(steps, *counters)), *counters))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
 // A drain brings a mount to the state that Export requires: each request is either answered or postponed without an effect, each
@@ -15,7 +16,7 @@ import (
 
 const (
 	// The timeout of the first attempt is doubled up to that of the last.
-	firstDrainTimeout, lastDrainTimeout = 500 * time.Millisecond, 8 * time.Second
+	firstDrainTimeout, lastDrainTimeout = time.Second, 8 * time.Second
 	// timeoutDrainTimeout bounds the step before the attempts, during which all requests are served.
 	timeoutDrainTimeout = time.Minute
 	// partInterval is the time that a thread gets between two parts of a read.
@@ -55,7 +56,7 @@ func (mount *Mount) Drain(ctx context.Context, drained DrainedVolume) (pausedAt 
 		refusalCount := drained.GetRefusalCount()
 		pausedAt = time.Now()
 		err = fs.attemptDrain(ctx, drained, timeout)
-		isTransient := errors.Is(err, errNotDrained) || errors.Is(err, context.DeadlineExceeded)
+		isTransient := errors.Is(err, errNotDrained) || errors.Is(err, volume.ErrStillWriting) || errors.Is(err, context.DeadlineExceeded)
 		if !isTransient || ctx.Err() != nil {
 			return pausedAt, err
 		}

@@ -25,6 +25,9 @@ func (pages *pageState) hasWaitingReaders() bool {
 }
 
 func (cache *Cache) hasWaitingReaders(file uint64) (isFound bool) {
+	if cache.drainPhase.Load() >= drainPages { // They wait for the successor.
+		return false
+	}
 	cache.updateNode(file, func(node *node) { isFound = node.pages.hasWaitingReaders() })
 	return isFound
 }

@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,13 +18,44 @@ import (
 
 var errUnknownOutcome = fmt.Errorf("a refused change may still take effect: %w", syscall.EHOSTUNREACH)
 
-// SaveBuffers commits the buffered writes, and releases the write leases.
-func (volume *Volume) SaveBuffers() error { return volume.releaseAll(releaseWriter) }
+// ErrStillWriting is the result of a Drain that a call has overlapped.
+var ErrStillWriting = errors.New("a call in progress keeps the write lease")
+
+// SaveBuffers commits the buffered writes. It keeps the write leases, which split calls and mappings rely on.
+func (volume *Volume) SaveBuffers() error {
+	return volume.releaseAll(func(state *inodeState) error {
+		if writer := state.fileWriter.Load(); writer != nil {
+			return writer.runCommit(commitAndKeep)
+		}
+		return nil
+	})
+}
+
+// recallWriter is releaseWriter for a volume that stays in use. Like a recall, it writes the pages back first, and lets a split call end.
+func recallWriter(state *inodeState) error {
+	if writer := state.directoryWriter.Load(); writer != nil {
+		return writer.runRelease()
+	}
+	writer := state.fileWriter.Load()
+	if writer == nil {
+		return nil
+	}
+	getFence := func() uint64 {
+		writer.operation.Lock() // That waits for an acquisition in progress.
+		defer writer.operation.Unlock()
+		return writer.Fence
+	}
+	err := writer.releaseFileLease(getFence(), writer.getReleaseMode)
+	if err == nil && getFence() != 0 {
+		return ErrStillWriting
+	}
+	return err
+}
 
 // Drain prepares Export, unless another call overlaps or follows it. The volume stays usable.
 func (volume *Volume) Drain(ctx context.Context) error {
 	err := volume.releaseAll(func(state *inodeState) error {
-		if err := releaseWriter(state); err != nil || state.locks.Load() == nil {
+		if err := recallWriter(state); err != nil || state.locks.Load() == nil {
 			return err
 		}
 		if err := volume.restoreConfirmedLocks(state); err != nil {
