@@ -125,7 +125,7 @@ func (client *Client) ListXattrs(ctx context.Context, path string) (names []stri
 	return slices.DeleteFunc(names, client.isHiddenXattr), err
 }
 
-// SetXattr creates or replaces an extended attribute.
+// SetXattr creates or replaces an extended attribute. system.posix_acl_access and system.posix_acl_default take an ACL in Linux's encoding.
 func (client *Client) SetXattr(ctx context.Context, path, name string, value []byte) error {
 	return client.changeXattr(ctx, "setxattr", path, &pb.SetXattr{Name: []byte(name), Value: bytes.Clone(value)})
 }

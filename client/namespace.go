@@ -39,7 +39,7 @@ func (client *Client) checkAddition(found location, addsDirectory bool) error {
 	return client.checkNameChange(found)
 }
 
-// Mkdir creates a directory with exactly the given permissions. No umask applies.
+// Mkdir creates a directory with the given permissions. No umask applies, but a default ACL of its parent does.
 func (client *Client) Mkdir(ctx context.Context, path string, mode fs.FileMode) error {
 	return client.useLocation(ctx, "mkdir", path, changeLast, func(found location) error {
 		if err := client.checkAddition(found, true); err != nil {

@@ -22,7 +22,7 @@ func TestPromisesHoldUnderEveryFault(t *testing.T) {
 	var uses []string
 	// On fewer cores, the processes of the other profiles starve the nodes.
 	if runtime.NumCPU() >= 8 {
-		profiles, uses = "locks,shared-locks,siblings,mappings,sealing", []string{"read mmap", "read mmap_private", "write mmap"}
+		profiles, uses = "locks,shared-locks,siblings,mappings,sealing,access", []string{"read mmap", "read mmap_private", "write mmap"}
 		kinds = append(kinds, history.KindLockShared, history.KindSeal, history.KindUnseal, history.KindSnapshot, history.KindCopy, history.KindReadSnapshot)
 	}
 	t.Logf("%d cores run the profiles %s", runtime.NumCPU(), profiles)
