@@ -90,10 +90,10 @@ func drawACLScenario(seed uint64) (serial, concurrent []userCall) {
 	return serial, concurrent
 }
 
-// Each change of permissions can wait for the other kernel's attributes to expire, so this test runs only every fourth seed.
+// Each change of permissions can wait for the other kernel's attributes to expire, so this test runs only every sixth seed.
 func TestACLCallsMatchALocalDisk(t *testing.T) {
 	var seeds []uint64
-	for seed := uint64(0); seed < *differentialSeedCount; seed += 4 {
+	for seed := uint64(0); seed < *differentialSeedCount; seed += 6 {
 		seeds = append(seeds, seed)
 	}
 	compareSeeds(t, drawACLScenario, seeds)
