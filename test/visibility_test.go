@@ -258,5 +258,7 @@ func TestAuditLogHasWholePathsOfASubdirectoryMountAfterATakeover(t *testing.T) {
 	fixture.startProcess()
 	harness.RequireNoError(t, errors.Join(err, previous.Wait(), input.Close(), remover.Wait()))
 	expectOutput(t, exec.Command(string(harness.Program), "audit", "--json", fixture.getPath("shot")), true, `"path": "/show/shot/scenes/scene"`)
+	expectOutput(t, exec.Command(string(harness.Program), "seal", fixture.getPath("shot"), "--as", fixture.getPath("snapshot"), "--wait"), true, "")
+	expectOutput(t, exec.Command(string(harness.Program), "audit", "--json", fixture.getPath("shot")), true, `"command": "seal"`)
 	fixture.stopProcess(syscall.SIGTERM)
 }

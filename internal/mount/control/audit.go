@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"path"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
@@ -40,7 +41,7 @@ func (server *Server) recordCall(call *Call, user uint32, process procfs.Thread,
 		return
 	}
 	command := &pb.CommandRecord{
-		Method: message.Method, Path: []byte(cmp.Or(call.resolvedPath, call.path)), Parameters: message.Parameters, User: user, Process: uint32(process),
+		Method: message.Method, Path: []byte(cmp.Or(call.resolvedPath, path.Join("/", call.mount.root, call.path))), Parameters: message.Parameters, User: user, Process: uint32(process),
 	}
 	if failure != nil {
 		command.Error = []byte(failure.Error())
