@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/test/harness"
@@ -52,6 +53,10 @@ func TestDescriptorShowsAnotherMountsACLChange(t *testing.T) {
 	first, second := startTwoMounts(t)
 	harness.RequireNoError(t, os.Mkdir(first.getPath("shot"), 0o755))
 	descriptorPath := fmt.Sprint("/proc/self/fd/", openTestFile(t, second.getPath("shot"), os.O_RDONLY).Fd(), "/")
+	if acls := describeACLs(t, descriptorPath); acls != "" {
+		t.Errorf("a new directory has%s", acls)
+	}
+	time.Sleep(time.Second) // The attributes expire, so the first recall has only the kernel's ACLs to invalidate.
 	for _, user := range []string{"2001", "2002", "2003"} {
 		expectOutput(t, first.newShellCommand(0, nil, "setfacl -m u:"+user+":r,d:u:"+user+":r shot"), true, "")
 		if actual, expected := describeACLs(t, descriptorPath), describeACLs(t, first.getPath("shot")); actual != expected {
