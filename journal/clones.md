@@ -28,6 +28,9 @@ its reply, and an extension afterwards.
 The kernel ignores lookups during that truncation, and a short `READ` of one of its pages needs a lookup. Beside readers that mapped the file's end, the two waited for each other
 for 2 s, and the `READ` failed. So a call that sets the flag is not served while the mount has pages of the target. The first `READ` of a file can still meet such a call.
 
+A copy that was shortened to a page boundary of the target could end inside a page of the source. The caller's next call then read the rest of that page later, and the history check found it torn.
+Such a call is left to the kernel.
+
 Punching zeroes partial pages in place after the reply, whenever its thread runs. The mount drops those two pages again once the call has ended.
 
 ## Holes

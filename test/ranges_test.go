@@ -29,6 +29,7 @@ func TestRangeChanges(t *testing.T) {
 	}{
 		{"sharing", checkCopySharesExtents}, {"random", checkRandomRangeChanges}, {"mapping", checkRangeChangesBesideMappings},
 		{"writer", checkCopyBesideWriter}, {"unnamed", checkUnnamedFile}, {"extension", checkExtensionByZeroing},
+		{"unaligned", checkUnalignedCopy},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			local := cluster.GetPath("vancouver-1", test.name)
@@ -170,6 +171,18 @@ func checkRangeChangesBesideMappings(t *testing.T, local, remote string) {
 	if hole, err := reader.Seek(0, unix.SEEK_HOLE); err != nil || hole != 74*4096 {
 		t.Errorf("the first hole is at %d (%v), expected the first whole block of the punched range", hole, err)
 	}
+}
+
+// checkUnalignedCopy checks that a call does not end inside a page of the source for the sake of the target's pages.
+func checkUnalignedCopy(t *testing.T, local, remote string) {
+	const size, length = 96 << 10, 10_000
+	content := generateContent(1, size)
+	harness.RequireNoError(t, errors.Join(os.WriteFile(local+"/source", content, 0o644), os.WriteFile(local+"/target", content, 0o644)))
+	source, target, sourceOffset := openForTest(t, local+"/source", os.O_RDONLY), openForTest(t, local+"/target", os.O_WRONLY), int64(512)
+	if copiedLength, err := unix.CopyFileRange(int(source.Fd()), &sourceOffset, int(target.Fd()), nil, length, 0); err != nil || copiedLength != length {
+		t.Fatalf("one call has copied %d bytes (%v), expected %d", copiedLength, err, length)
+	}
+	harness.RequireNoError(t, harness.CheckContent(remote+"/target", slices.Concat(content[512:512+length], content[length:])))
 }
 
 func checkExtensionByZeroing(t *testing.T, local, remote string) {

@@ -107,6 +107,9 @@ func (fs *fileSystem) copyRange(request request) error {
 		return err
 	}
 	for copied.MustReachEnd = copied.Length&pageMask != 0; copied.Length > 0; copied.MustReachEnd = false {
+		if input.OffIn&pageMask != 0 && copied.Length&pageMask == 0 && copied.Length < input.Len {
+			break // The caller's next call would read the rest of a page of the source at another instant.
+		}
 		change.length = copied.Length
 		_, err := fs.changeRange(change, func(ctx context.Context) error { return change.file.handle.WriteCopy(ctx, copied, change.offset) })
 		if !errors.Is(err, volume.ErrSizeChanged) {
