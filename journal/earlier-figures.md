@@ -349,3 +349,24 @@ At full size, with each command's defaults, on idle VMs.
 ## Loading a scene at c6578083
 Medians of seeds 7101 to 7103 on 32 idle cores, with the local disk at 0.85 s: handover 3.93 s and 208 MB, unseen 5.76 s and 556 MB, sibling 4.91 s and 375 MB,
 second mount 3.01 s, warm 2.96 s. Writing the library took 34.5 s.
+
+## Rendering and saving at full size
+
+    tools/scenebench/run.py scene farm --program roamfs --environment ENVIRONMENT --seed 7101      # also 7102 and 7103
+
+Commit `c6578083`, alternately with `10fae959`. Tokyo has loaded the shot before.
+48 processes on two mounts at Tokyo load it, and render 192 frames into Vancouver's directory.
+Every load had the local disk's checksum, and every frame the expected pixels.
+
+| Seconds | Target | Roofline | `10fae959` | roamfs | Result |
+|---|---|---|---|---|---|
+| The whole job | none | 13.4 on the local disk | 29.3 (29.0–33.2) | 31.5 (31.1–31.7) | **slower** in two runs of three |
+| A process's load of the shot, median | none | 2.09 on the local disk | 15.3 (15.3–21.2) | 18.7 (18.7–19.1) | **slower** in two runs of three |
+| Writing a frame, p95 | 0.35 | 0.15 | 2.22 (0.26–2.57) | 0.33 (0.31–0.40) | met in two runs of three |
+| Appending to a log, p95 | 0.5 | 0.15 | 0.25 (0.17–0.35) | 0.62 (0.27–0.68) | **missed** in two runs of three; **slower** in all |
+| Listing the directory at Vancouver, p95 | 0.4 | 0.15 | 0.31 (0.23–0.40) | 0.35 (0.33–0.59) | met in two runs of three; **slower** in all |
+| An artist's first save at Tokyo | two round trips | 0.29 | 0.51 (0.50–0.52) | 0.52 (0.50–0.56) | **missed** |
+| The second save | local | not measured | 0.04 (0.04–0.05) | 0.03 (0.02–0.09) | met |
+| `review_remote`: ffmpeg reads the 192 frames | local + 2.5 | 0.28 (0.26–0.30) | 1.77 (1.41–1.81) | 1.52 (1.07–1.79) | met |
+
+The job moved 345 (164–379) MB over the WAN, against 407 (329–431) MB at `10fae959`.

@@ -68,7 +68,7 @@ and a listing's pause holds all writers for 250 ms. A directory that was made at
 
 scenebench's `farm` at scale 0.1 then still had a p95 of 0.71, 0.59 and 1.10 s for its frames, on an idle machine. Its supervisor creates the log about 4 s before the first frame, and any write of another site in the last 5 s
 raised the directory's price to five creates. The kernel admits one create at a time per mount, so two mounts needed three round trips for those, while a quarter of all frames queued behind them.
-Up to eight such writes now count as the job's submission, and do not delay a farm.
+Up to eight such writes now count as the job's submission, and do not delay a farm. With that, one run at scale 0.03 on 5 saturated cores had a p95 of 0.46 s.
 
 ## Sealing after a takeover
 The scripts of bugs 507 and 603 required that a remote `chmod -R` leaves every file with its first site, which a takeover must not. They now require what the loans broke: each owner has its bytes.
@@ -78,7 +78,7 @@ A tree that has moved whole is lost with its new site, like anything else that t
 
 ## Ping-pong
 A first return now waits 20 s instead of 4 minutes, so that a wrong guess is cheap to undo. A second one waits 16 minutes. `bench ping-pong` at full size, on 4 busy cores:
-51,237 handoffs while settling, then 8, and takeovers in 32 to 103 s. Before, it had 48,715, 770, and 34 to 122 s.
+51,237 handoffs while settling, then 8, and takeovers in 32 to 103 s. A later run on 5 cores had 51,189, 14, and 33 to 98 s. Before, it had 48,715, 770, and 34 to 122 s.
 
 `pointer-storm` and `split-ownership` kept all promises at full size. They ran at the same time on those cores, and missed three and four of their targets for time, which were not measured on an idle machine.
 
