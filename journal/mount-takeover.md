@@ -52,4 +52,7 @@ have lost contended locks. The inodes now go in a message of their own, while th
 
 A successor that `strace` killed at each of six system calls, from `accept4` to the receipt of the last descriptors, cost the load no call.
 
+A command that connected just as the old process closed its control socket failed with a reset, which a test showed once in six runs. The old process now answers each connection
+that it has accepted, and a command repeats a request that was not read.
+
 **Not tested:** the unit under a real systemd (a test runs its commands), and a takeover between two different releases, since this is the first that has one.

@@ -2,6 +2,7 @@ package test
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,8 +12,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -155,6 +158,28 @@ func TestMountContinuesAfterItsSuccessorFails(t *testing.T) {
 	run.takeOver()
 	run.waitForLoad("the takeover")
 	run.finishLoad()
+}
+
+func TestCommandsOutlastTakeovers(t *testing.T) {
+	run := startRemountRun(t)
+	ctx, stopCommands := context.WithCancel(t.Context())
+	var commands sync.WaitGroup
+	defer commands.Wait()
+	defer stopCommands()
+	for range 8 {
+		commands.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				if _, err := control.Locate.Invoke(t.Context(), run.mountPoint, struct{}{}, nil); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	for range 2 {
+		run.takeOver()
+		run.runSuccessor(3).Close()
+	}
 }
 
 func TestStalledSuccessorCannotCommit(t *testing.T) {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,7 +16,6 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 
-	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -57,12 +57,7 @@ func followRedirects(ctx context.Context, path string, message request, report f
 			return nil, err
 		}
 		message.Path = []byte(relativePath)
-		final, err := exchangeMessages(ctx, mount, message, report)
-		for err == nil && final.Errno == errnoRepeat && clock.SleepFor(ctx, repetitionDelay) == nil {
-			if final, err = exchangeMessages(ctx, mount, message, report); err != nil { // The old process has closed its socket.
-				final, err = exchangeMessages(ctx, mount, message, report)
-			}
-		}
+		final, err := exchangeAcrossTakeover(ctx, mount, message, report)
 		switch {
 		case ctx.Err() != nil && (!message.waitsAfterInterruption() || final.Redirect != nil):
 			return nil, ctx.Err()
@@ -108,8 +103,8 @@ func exchangeMessages(ctx context.Context, mount *mountinfo.Info, message reques
 	}
 	for decoder := json.NewDecoder(connection); ; {
 		var received response
-		if err := decoder.Decode(&received); err != nil {
-			return received, fmt.Errorf("the process of mount %q did not answer: %w", mount.Mountpoint, err)
+		if readErr := decoder.Decode(&received); readErr != nil {
+			return received, fmt.Errorf("the process of mount %q did not answer: %w", mount.Mountpoint, cmp.Or(err, readErr))
 		}
 		if received.Progress == nil {
 			return received, nil

@@ -158,7 +158,14 @@ func (server *Server) countConnection(uid uint32, delta int) int {
 func (server *Server) serveConnection(ctx context.Context, connection *net.UnixConn, allowOther bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	defer connection.Close()
+	context.AfterFunc(ctx, func() {
+		if server.calls.getSuspended() { // The command must still get errnoRepeat.
+			_ = connection.CloseRead()
+		} else {
+			_ = connection.Close()
+		}
+	})
 	send := func(message response) {
 		if errors.Join(connection.SetWriteDeadline(time.Now().Add(socketTimeout)), json.NewEncoder(connection).Encode(message)) != nil {
 			cancel()
@@ -176,15 +183,15 @@ func (server *Server) serveConnection(ctx context.Context, connection *net.UnixC
 	}
 	call, user := &Call{Caller: caller, namespace: server.namespace}, caller.Uid
 	message, err := server.receiveRequest(connection, call, process, allowOther)
-	if err != nil {
-		send(response{Error: err.Error()})
-		return
-	}
 	if !server.calls.beginCall(message.Method) {
 		send(response{Error: "another process is taking the mount over", Errno: errnoRepeat})
 		return
 	}
 	defer server.calls.finishCall(message.Method)
+	if err != nil {
+		send(response{Error: err.Error()})
+		return
+	}
 	handlerCtx, interruptHandler := context.WithCancel(ctx)
 	defer interruptHandler()
 	go func() {

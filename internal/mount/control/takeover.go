@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,7 +11,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/moby/sys/mountinfo"
+
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
 // Takeover asks a mount to connect to the socket of a new process (package remount), which it checks itself.
@@ -25,6 +29,8 @@ const (
 	// errnoRepeat answers a call that has not begun, because the mount is being taken over. The command repeats it after repetitionDelay.
 	errnoRepeat     = syscall.ERESTART
 	repetitionDelay = 50 * time.Millisecond
+	// maxResetCount allows for several takeovers in a row.
+	maxResetCount = 3
 )
 
 // callTable counts the calls in progress by method.
@@ -52,6 +58,27 @@ func (table *callTable) finishCall(method string) {
 	defer table.mutex.Unlock()
 	if table.counts[method]--; table.counts[method] == 0 {
 		delete(table.counts, method)
+	}
+}
+
+func (table *callTable) getSuspended() bool {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return table.isSuspended
+}
+
+// exchangeAcrossTakeover is exchangeMessages that repeats a call which has not begun. A reset or a broken pipe means that the request was not read, as in
+// the backlog of a socket that is closed.
+func exchangeAcrossTakeover(ctx context.Context, mount *mountinfo.Info, message request, report func(volume.Progress)) (final response, err error) {
+	for resetCount := 0; ; {
+		final, err = exchangeMessages(ctx, mount, message, report)
+		isReset := errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+		if isReset {
+			resetCount++
+		}
+		if !isReset && final.Errno != errnoRepeat || resetCount > maxResetCount || clock.SleepFor(ctx, repetitionDelay) != nil {
+			return final, err
+		}
 	}
 }
 
