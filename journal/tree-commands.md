@@ -43,6 +43,7 @@ Single runs of `roamfs bench moves --scale 0.25` at 150 ms, with both sites on t
 | 25,000 files in 1,111 directories | 10,900 | 6,900 |
 | 5,000 files in 4,421 directories | 5,000 | 2,600 |
 
+On 32 idle cores, the second tree at its full size reached 16,500 and 9,700 entries/s, in one run.
 Each `rmdir` is still a transaction between two shards, so removals are slower the more directories a tree has.
 
 ## Tests
