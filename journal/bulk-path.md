@@ -19,3 +19,23 @@ A timeline of the link on 32 idle cores showed two shapes. The reader alternated
 Not caching a move's blocks at all would be simpler. But a reader that trails the move would fetch everything again, and a cut would lose the whole window.
 
 On five cores of a shared machine, the changes to moves together took the destination from 50 to 28 CPU seconds for 2 GiB. They were not measured apart.
+
+## What remains
+One run each on 32 idle cores, with `dd` and `roamfs move` on a simulation of two sites. The earlier runs had 4 GiB, the later ones 6.
+
+| | Before | After |
+|---|---|---|
+| Reader, Gbit/s | 4.0 | 4.0 |
+| Its slowest half second after the ramp | 1.0 | 2.3 |
+| CPU seconds of its site's nodes per GiB | 20 | 14 |
+| Move, Gbit/s | 1.4 | 1.7 |
+| Its fastest half second | 4.8 | 7.6 |
+| CPU seconds of its destination per GiB | 23 | 23 |
+
+**The reader gained no speed.** The gaps are gone, but each node's one cache writer is now the limit. In the profile's 5 s, which include the ramp, the three spent 7.3 s in `pwrite`
+for about 2 GB. That is 3.7 s per GB, presumably for pages that the VM's host must first provide, and allows 6 Gbit/s. Several open segments would lift it, and need another
+layout of the cache's state. The pacer also takes 2.5 s to find the link's rate, once per session.
+
+**The move still falls to about 1.2 Gbit/s after 4 s.** So the window was not the only cause of that shape, if it was one. The virtual disk is the suspect: writing the
+test's files with three replicas reached only about 0.65 GB/s, by subtraction from the run's time, and 1.7 Gbit/s with three replicas are 0.62 GB/s. `dd` of zeros reaches 2.5 GB/s, which
+may not show the sustained rate. A run with the nodes' data in memory would decide it.
