@@ -52,3 +52,20 @@ The first version discarded on each node that could not store a put. It failed i
 A review found a third fault with small files, whose entries are rows in the shards' databases. A discard of at most 1,024 entries per shard every 10 s can be slower than
 the writers, and the rows take seconds to leave the disk. The discard in advance now runs each second until it has covered the lack, and counts what it has
 discarded as free for 10 s. A shard without space waits for up to 30 s before `ENOSPC`. 1.2 GB of versions of 60 KiB then passed through disks of 600 MiB without an error, and 2,600 of them remained.
+
+## Cost
+
+Saves per second, without a trash and with one. Each figure is the median of seven alternating runs, with the cluster and the writers on two shared cores. Single runs differ by 20% and more.
+
+| Save | Writers | Without | With | Change |
+|---|---|---|---|---|
+| Rename, 4 KiB | 1 | 231 | 216 | -6% |
+| Rename, 4 KiB | 16 | 731 | 669 | -8% |
+| Truncation, 4 KiB | 1 | 177 | 171 | -3% |
+| Rename, 60,000 bytes | 16 | 445 | 359 | -19% |
+| Truncation, 60,000 bytes | 16 | 400 | 351 | -12% |
+| Rename, 1 MiB | 4 | 148 | 126 | -15% |
+
+The last three miss the target of 10%. An entry copies inline content to a new row, which probably explains those of 60,000 bytes. No profile has confirmed that.
+
+On the same cores, in single runs, `trash list` of a tree of 20,000 files took 0.23 s with one entry and 0.72 s with 20,230. From a site 150 ms away it took 1.22 s and 1.57 s.
