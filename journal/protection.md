@@ -47,3 +47,19 @@ A shot of mode 0755 in a show of mode 0750 is private. Its snapshot in a public 
 | The seal replaces the top directory's permissions, and a restore takes those of the manifest (chosen) | A random test compares it with the real check, ACLs included. |
 
 A sealed tree is cached for good, so a later `chmod` of the source cannot reach it. A snapshot directory inside the tree has no such gap.
+
+## Figures
+
+`roamfs bench protect`, 100,000 files, 16 writers. Each run alternates three times between an interval without a policy and one with a snapshot and its copy.
+
+| Machine | Interval | Saves per second without | Cost | Until complete | Longest save |
+|---|---|---|---|---|---|
+| 32 idle cores, three runs | 10 s | 3,556 to 4,130 | 5.9, 1.5 and 2.0% | 3.2 to 4.2 s | 0.09 s |
+| 3 cores of a busy machine, one run | 30 s | 1,532 to 1,773 | 4.1% | 4.7 to 5.9 s | 0.32 s |
+
+The rounds without a policy differ by up to 10% within a run, so the cost is near the noise. The interval of 15 minutes was not run.
+
+## Not built
+
+`status` has no policy of an unreachable site, although its recovery point matters most then. A copy's site could derive it from its pins, but would have to count the pending references of all its shards.
+After a loss, the snapshots' names and the output of `fsck --repair` give it.
