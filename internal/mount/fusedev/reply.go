@@ -11,7 +11,8 @@ import (
 // smallReplySize bounds the replies that are written so quickly that the worker counts as a reader.
 const smallReplySize = 16 << 10
 
-// writeReply answers the current request, and makes the worker a reader again.
+// writeReply answers the current request, and makes the worker a reader again. It does not use
+// unix.Writev, which allocates.
 func (worker *worker) writeReply(errno syscall.Errno, parts [][]byte) {
 	request := &worker.request
 	request.isAnswered = true
@@ -33,27 +34,16 @@ func (worker *worker) writeReply(errno syscall.Errno, parts [][]byte) {
 	}
 	isSmall := header.Length <= smallReplySize
 	if isSmall {
-		worker.resumeReading()
+		worker.readerCount.Add(1)
 	}
-	if worker.colocation != nil {
-		errno = worker.colocation.writeReply(request, worker.iovecs)
-	} else {
-		errno = writeVector(request.descriptor, worker.iovecs)
-	}
-	if errno != 0 {
+	if _, _, errno := unix.Syscall(unix.SYS_WRITEV, uintptr(request.descriptor), uintptr(unsafe.Pointer(&worker.iovecs[0])), uintptr(len(worker.iovecs))); errno != 0 {
 		worker.checkReply(errno)
 		request.isCancelled = isCancellable && worker.receiver.start.unique.Swap(request.Unique) != request.Unique
 	}
 	clear(worker.iovecs)
 	if !isSmall {
-		worker.resumeReading()
+		worker.readerCount.Add(1)
 	}
-}
-
-// writeVector is unix.Writev without its allocation.
-func writeVector(descriptor int, iovecs []unix.Iovec) syscall.Errno {
-	_, _, errno := unix.Syscall(unix.SYS_WRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(&iovecs[0])), uintptr(len(iovecs)))
-	return errno
 }
 
 func (worker *worker) appendPart(header *fuse.OutHeader, part []byte) {

@@ -129,7 +129,7 @@ func (request *Request) GetServerContext() context.Context { return request.work
 // not use request. Its context ends when the caller is interrupted or Serve stops.
 func (request *Request) Detach(wait func(context.Context) syscall.Errno) {
 	request.isAnswered = true
-	request.worker.resumeReading()
+	request.worker.readerCount.Add(1)
 	server, descriptor, unique := request.worker.server, request.descriptor, request.Unique
 	message := slices.Clone(request.input)
 	ctx, cancel := context.WithCancel(server.ctx)

@@ -59,9 +59,6 @@ type server struct {
 	readerCount, workerCount atomic.Int32
 	// parkedCount is the part of workerCount that is parked. startCount numbers the workers.
 	parkedCount, startCount atomic.Int32
-	colocations             colocationTable
-	// spareWorkers has those that have served a posted request, for the readers that have posted theirs.
-	spareWorkers chan *worker
 }
 
 type worker struct {
@@ -69,19 +66,11 @@ type worker struct {
 	request Request
 	// receiver is nil for a relayed request, unless its reply can be cancelled.
 	receiver *receiver
-	// isPosted states that the goroutine which serves request is no reader. colocation is nil unless it is that of a colocation.
-	isPosted   bool
-	colocation *colocation
-	order      orderState
-	iovecs     []unix.Iovec
-}
-
-// reader is a goroutine that reads the device. It takes another worker when it has posted its own to a colocation.
-type reader struct {
-	*worker
 	// backlog counts the consecutive requests that needed no wait.
 	backlog               int
 	lastWait, averageWait time.Duration
+	order                 orderState
+	iovecs                []unix.Iovec
 }
 
 // Serve passes requests to handle, concurrently, until the file system is unmounted or ctx ends.
@@ -108,12 +97,10 @@ func (device *Device) Serve(ctx context.Context, handle Handler) error {
 	coreShare := runtime.GOMAXPROCS(0) / coresPerReader
 	server := &server{
 		device: device, handle: handle, waiters: waiters, unpark: make(chan struct{}),
-		readerLimit: int32(min(max(coreShare, idleReaderCount), tune("READERS", maxReaderCount))), mayPoll: coreShare > 0,
+		readerLimit: int32(min(max(coreShare, idleReaderCount), maxReaderCount)), mayPoll: coreShare > 0,
 		interrupts: interruptTable{cancels: map[uint64]context.CancelFunc{}},
 	}
 	server.ctx, server.stop = context.WithCancelCause(ctx)
-	server.enableColocations()
-	server.spareWorkers = make(chan *worker, server.colocations.limit)
 	device.relay.serveQueue(server, stopEvent)
 	device.ResumeRequests()
 	server.addReader()
@@ -126,9 +113,6 @@ func (device *Device) Serve(ctx context.Context, handle Handler) error {
 		return err
 	}
 	server.goroutines.Wait()
-	for len(server.spareWorkers) > 0 {
-		(<-server.spareWorkers).closeWorker()
-	}
 	if cause := context.Cause(server.ctx); ctx.Err() == nil && !errors.Is(cause, unix.ENODEV) {
 		return cause
 	}
@@ -145,41 +129,12 @@ func (server *server) addReader() {
 	server.workerCount.Add(1)
 	server.goroutines.Go(func() {
 		defer server.workerCount.Add(-1)
-		started := reader{worker: server.acquireWorker()}
+		started, cloneIndex := &worker{server: server, receiver: server.device.relay.acquireReceiver()}, uint32(server.startCount.Add(1))%cloneCount
+		defer server.device.relay.releaseReceiver(started.receiver)
+		started.receiver.cloneIndex.Store(uint64(cloneIndex))
+		started.request = Request{descriptor: server.device.clones[cloneIndex], worker: started, output: make([]byte, outHeaderSize, smallReplySize)}
 		started.serveRequests()
-		started.closeWorker()
 	})
-}
-
-func (server *server) acquireWorker() *worker {
-	select {
-	case spare := <-server.spareWorkers:
-		return spare
-	default:
-	}
-	created, cloneIndex := &worker{server: server, receiver: server.device.relay.acquireReceiver()}, uint32(server.startCount.Add(1))%cloneCount
-	created.receiver.cloneIndex.Store(uint64(cloneIndex))
-	created.request = Request{descriptor: server.device.clones[cloneIndex], worker: created, output: make([]byte, outHeaderSize, smallReplySize)}
-	server.device.orderStates.Store(&created.order, nil)
-	return created
-}
-
-func (worker *worker) closeWorker() {
-	worker.device.orderStates.Delete(&worker.order)
-	worker.device.relay.releaseReceiver(worker.receiver)
-}
-
-// servePostedRequest runs on the thread of colocation, unless that is nil. The worker must not be used afterwards.
-func (worker *worker) servePostedRequest(colocation *colocation) {
-	worker.isPosted, worker.colocation = true, colocation
-	worker.device.relay.takeRequests()
-	worker.dispatchRequest()
-	worker.isPosted, worker.colocation = false, nil
-	select {
-	case worker.spareWorkers <- worker:
-	default:
-		worker.closeWorker()
-	}
 }
 
 // checkReply stops the server if the kernel rejected a reply. ENOENT means that the request was aborted.
@@ -189,10 +144,12 @@ func (server *server) checkReply(err error) {
 	}
 }
 
-func (reader *reader) serveRequests() {
-	for reader.parkIfAbove(reader.readerLimit) && reader.receiveRequest() {
-		reader.device.relay.takeRequests()
-		reader.dispatchRequest()
+func (worker *worker) serveRequests() {
+	worker.device.orderStates.Store(&worker.order, nil)
+	defer worker.device.orderStates.Delete(&worker.order)
+	for worker.parkIfAbove(worker.readerLimit) && worker.receiveRequest() {
+		worker.device.relay.takeRequests()
+		worker.dispatchRequest()
 	}
 }
 
@@ -248,21 +205,14 @@ func (worker *worker) answerRequest(request *Request) {
 	if request.onLate != nil && time.Until(request.deadline) < 0 {
 		worker.stopReading()
 		request.onLate()
-		worker.resumeReading()
+		worker.readerCount.Add(1)
 	}
 }
 
 // stopReading precedes code that may block.
 func (worker *worker) stopReading() {
-	if !worker.isPosted && worker.readerCount.Add(-1) == 0 {
+	if worker.readerCount.Add(-1) == 0 {
 		worker.addReader()
-	}
-}
-
-// resumeReading is the inverse of stopReading.
-func (worker *worker) resumeReading() {
-	if !worker.isPosted {
-		worker.readerCount.Add(1)
 	}
 }
 
@@ -289,67 +239,47 @@ func (worker *worker) waitUntilUnparked() bool {
 	return false
 }
 
-// receiveRequest fills reader.request with one that no colocation has taken. It returns false if the reader must exit.
-func (reader *reader) receiveRequest() bool {
-	pollLimit, hasWaited := reader.getPollLimit(), false
-	for start := time.Now(); reader.ctx.Err() == nil; {
-		if !reader.tryRead() {
-			reader.backlog, hasWaited = 0, true
-			if time.Since(start) < pollLimit {
-				yieldProcessor()
-			} else if isUnparked, mayContinue := reader.waitAfterPolling(); !mayContinue {
-				return false
-			} else if isUnparked && reader.mayPoll {
-				start, pollLimit = time.Now(), pollDuration
-			}
-			continue
-		}
+// receiveRequest fills worker.request. It returns false if the worker must exit.
+func (worker *worker) receiveRequest() bool {
+	if worker.tryRead() {
 		// Workers in handlers count too. Most are readers again before another could be woken.
-		if reader.backlog++; reader.backlog%backlogThreshold == 0 && reader.workerCount.Load()-reader.parkedCount.Load() < reader.readerLimit {
-			reader.addReader()
-		}
-		if server := reader.server; server.postRequest(reader.worker) { // That does not prolong the polling, for which one reader suffices.
-			reader.worker = server.acquireWorker()
-			continue
-		}
-		if hasWaited {
-			reader.lastWait = time.Since(start)
-			reader.averageWait += (min(reader.lastWait, maxCountedWait) - reader.averageWait) / averagedWaitCount
+		if worker.backlog++; worker.backlog%backlogThreshold == 0 && worker.workerCount.Load()-worker.parkedCount.Load() < worker.readerLimit {
+			worker.addReader()
 		}
 		return true
+	}
+	worker.backlog = 0
+	pollLimit := worker.getPollLimit()
+	for start := time.Now(); worker.ctx.Err() == nil; {
+		switch {
+		case time.Since(start) < pollLimit:
+			_, _, _ = syscall.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		case worker.readerCount.Load() > idleReaderCount:
+			if !worker.parkIfAbove(idleReaderCount) {
+				return false
+			}
+			if start = time.Now(); worker.mayPoll {
+				pollLimit = pollDuration
+			}
+		default:
+			if err := worker.waiters.waitForRequest(); err != nil {
+				worker.stop(err)
+			}
+		}
+		if worker.tryRead() {
+			worker.lastWait = time.Since(start)
+			worker.averageWait += (min(worker.lastWait, maxCountedWait) - worker.averageWait) / averagedWaitCount
+			return true
+		}
 	}
 	return false
 }
 
-func yieldProcessor() { _, _, _ = syscall.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
-
-// waitAfterPolling parks the reader if enough others remain, and otherwise has it sleep on the device. Each request would
-// have to wake such a reader, so beside a colocation only one remains, and that keeps polling.
-func (reader *reader) waitAfterPolling() (isUnparked, mayContinue bool) {
-	hasColocations, remainingCount := reader.colocations.count.Load() > 0, int32(idleReaderCount)
-	if hasColocations {
-		remainingCount = 1
-	}
+func (worker *worker) getPollLimit() time.Duration {
 	switch {
-	case reader.readerCount.Load() > remainingCount:
-		return true, reader.parkIfAbove(remainingCount)
-	case hasColocations && selfMode == 2:
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(napTime)*1000)), nil)
-	case hasColocations:
-		yieldProcessor()
-	default:
-		if err := reader.waiters.waitForRequest(); err != nil {
-			reader.stop(err)
-		}
-	}
-	return false, true
-}
-
-func (reader *reader) getPollLimit() time.Duration {
-	switch {
-	case reader.mayPoll && reader.averageWait < busyWaitLimit:
+	case worker.mayPoll && worker.averageWait < busyWaitLimit:
 		return longPollDuration
-	case reader.mayPoll && reader.lastWait < busyWaitLimit:
+	case worker.mayPoll && worker.lastWait < busyWaitLimit:
 		return pollDuration
 	default:
 		return 0

@@ -95,7 +95,7 @@ func (request *Request) writeCancellableReply(data []byte) (isWritten bool) {
 		return false
 	}
 	request.isAnswered = true
-	request.worker.resumeReading()
+	request.worker.readerCount.Add(1)
 	request.worker.checkReply(err)
 	return true
 }

@@ -83,23 +83,10 @@ func (thread Thread) ReadWhenAsleep(name string, timeout time.Duration) (string,
 
 // ReadStartTime returns the start of thread, in clock ticks since the boot.
 func (thread Thread) ReadStartTime() (uint64, error) {
-	const startTimeIndex = 19
-	return thread.readStatField(startTimeIndex)
-}
-
-// ReadProcessor returns the processor on which thread has run last.
-func (thread Thread) ReadProcessor() (int, error) {
-	const processorIndex = 36
-	processor, err := thread.readStatField(processorIndex)
-	return int(processor), err
-}
-
-// readStatField takes an index among the fields after the name, which may contain any character. The file of the task, unlike
-// that of its process, sums nothing over the other threads.
-func (thread Thread) readStatField(index int) (uint64, error) {
-	content, err := thread.ReadFile(fmt.Sprintf("task/%d/stat", thread))
-	if fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:]); len(fields) > index {
-		return strconv.ParseUint(fields[index], 10, 64)
+	const startTimeIndex = 19 // Among the fields after the name, which may contain any character.
+	content, err := thread.ReadFile("stat")
+	if fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:]); len(fields) > startTimeIndex {
+		return strconv.ParseUint(fields[startTimeIndex], 10, 64)
 	}
 	return 0, cmp.Or(err, io.ErrUnexpectedEOF)
 }
