@@ -13,7 +13,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -21,6 +21,7 @@ from typing import Any
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 IMPORT_STATEMENT = "import pxr.Usd, numpy, OpenImageIO"
 FRAME_COUNT = 192
+MOUNT_COUNT = 16
 TIMEOUT_SECONDS = 900
 LINK_BYTES_PER_SECOND = 125e6
 WARM_ROUND_COUNT = 3
@@ -85,14 +86,37 @@ class Benchmark:
         print(f"{name}: {report['seconds']} s, {report['wan_mb']} MB of WAN traffic", file=sys.stderr)
         return report
 
-    def measure_load(self, name: str, mount_name: str, shot_index: int) -> None:
-        def load_shot(root: Path) -> Json:
-            return self.run_script("usd_show.py", "load", root, "--shot", shot_index, "--texture-workers", self.texture_worker_count, "--json")
+    def load_shot(self, root: Path, shot_index: int) -> Json:
+        return self.run_script("usd_show.py", "load", root, "--shot", shot_index, "--texture-workers", self.texture_worker_count, "--json")
 
-        expected_checksum = load_shot(self.get_root("local"))["checksum"]
-        checksum = self.measure_case(name, lambda: load_shot(self.get_root(mount_name)))["checksum"]
-        if checksum != expected_checksum:
-            sys.exit(f"{name}: expected checksum={expected_checksum}, got {checksum}")
+    def measure_load(self, name: str, mount_name: str, shot_index: int) -> None:
+        self.measure_loads(name, [self.get_root(mount_name)], shot_index)
+
+    def measure_loads(self, name: str, roots: list[Path], shot_index: int) -> None:
+        """Load the shot from all roots at once, and record the median load with the seconds of the slowest."""
+        expected_checksum = self.load_shot(self.get_root("local"), shot_index)["checksum"]
+
+        def load_all() -> Json:
+            with ThreadPoolExecutor(len(roots)) as executor:
+                reports = sorted(executor.map(lambda root: self.load_shot(root, shot_index), roots), key=lambda report: report["total_seconds"])
+            for report in reports:
+                if report["checksum"] != expected_checksum:
+                    sys.exit(f"{name}: expected checksum={expected_checksum}, got {report['checksum']}")
+            return reports[len(reports) // 2] | {"slowest_seconds": reports[-1]["total_seconds"]}
+
+        self.measure_case(name, load_all)
+
+    @contextmanager
+    def mount_again(self, mount_name: str, index: int) -> Iterator[Path]:
+        """Start another mount with the certificate of mount_name, and yield the show's root on it."""
+        prefix, mount_point = self.directory / f"sim/private/mount-{mount_name}", self.directory / f"mount-{index}"
+        mount_point.mkdir()
+        flags = ("--cluster", f"{prefix}.toml", "--cert", f"{prefix}.pem", "--log-file", f"{mount_point}.log")
+        run_command(self.program, "mount", "--background", *flags, mount_point)
+        try:
+            yield mount_point / "show"
+        finally:
+            run_command("umount", mount_point)
 
     def measure_import(self, name: str, environment: Path) -> Json:
         return self.measure_case(name, lambda: run_command(environment / "image/bin/python", "-B", "-c", IMPORT_STATEMENT))
@@ -139,6 +163,15 @@ class Benchmark:
         self.measure_load("scene_warm", "tokyo-1", 0)
         self.measure_load("scene_second_mount", "tokyo-2", 0)
         self.measure_load("scene_sibling", "tokyo-1", 1)
+
+    def measure_mounts(self) -> None:
+        """Load a shot on MOUNT_COUNT new mounts of tokyo at once, after one load at vancouver."""
+        self.measure_loads("mounts_local_disk", [self.get_root("local")] * MOUNT_COUNT, SECOND_SEQUENCE_SHOT)
+        self.measure_load("mounts_unseen", "vancouver-1", SECOND_SEQUENCE_SHOT)
+        time.sleep(10)
+        with ExitStack() as mounts:
+            roots = [mounts.enter_context(self.mount_again("tokyo-1", index)) for index in range(MOUNT_COUNT)]
+            self.measure_loads("mounts_handover", roots, SECOND_SEQUENCE_SHOT)
 
     def measure_software(self) -> None:
         copy_tree(self.environment, self.get_root("london-2") / "software")
@@ -213,7 +246,7 @@ class Benchmark:
 
 def run_benchmark() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("groups", nargs="+", choices=("scene", "software", "farm", "roofline", "sealed"))
+    parser.add_argument("groups", nargs="+", choices=("scene", "mounts", "software", "farm", "roofline", "sealed"))
     parser.add_argument("--program", type=Path, required=True, help="the roamfs binary")
     parser.add_argument("--environment", type=Path, required=True, help="the directory given to setup.sh")
     parser.add_argument("--seed", type=int, default=1)
