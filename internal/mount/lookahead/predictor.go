@@ -2,7 +2,7 @@
 // entries. Programs probe numbered names, such as tiles or frames, up to a fixed number and one at a time, and most
 // of each probe is the wake-up of an idle processor. It has two sources: the recorded names of a working set (replay.go),
 // and a thread's previous series (predictor.go). See journal/warm-loads.md and journal/name-replay.md.
-// It also fetches the attributes of existing names in advance (successors.go).
+// It also fetches the attributes of existing names in advance (successors.go, regions.go).
 //
 // Invariants:
 //   - Its lookups are ordinary system calls on the mount, so they cannot change any answer.

@@ -3,8 +3,11 @@ package lookahead
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 // The attributes of an inode last 500 ms, so a thread that visits thousands of them waits for one request each, at each start. It
@@ -12,7 +15,7 @@ import (
 // that of a read-ahead does. See journal/attribute-lookahead.md.
 
 const (
-	// maxOrderLength bounds useOrder, which then starts anew.
+	// maxOrderLength bounds an idList, which then starts anew.
 	maxOrderLength = 1 << 16
 	// A request continues a run if it skips at most maxSkippedCount inodes. minStepCount such requests start a window,
 	// and as many others in a row end the run.
@@ -23,13 +26,30 @@ const (
 	maxWindowLength = 256
 )
 
-// useOrder has inodes in the order of their first use. The zero value is empty.
-type useOrder struct {
-	mutex sync.Mutex
-	// ids only grows, so a slice of it can be read without mutex.
+// idList has inodes in the order of their first use. The zero value is empty.
+type idList struct {
+	// ids only grows, so a slice of it can be read without a lock.
 	ids     []uint64
 	indexes map[uint64]int
-	runs    [historyCount]run
+}
+
+// addID returns the index of id, and whether it had one before. A new id with the index 0 has started the list anew.
+func (list *idList) addID(id uint64) (index int, isKnown bool) {
+	if index, isKnown = list.indexes[id]; isKnown {
+		return index, true
+	}
+	if list.indexes == nil || len(list.ids) == maxOrderLength {
+		list.ids, list.indexes = nil, map[uint64]int{}
+	}
+	list.indexes[id], list.ids = len(list.ids), append(list.ids, id)
+	return len(list.ids) - 1, false
+}
+
+// useOrder has all inodes in the order of their first use, and the threads that follow it. The zero value is empty.
+type useOrder struct {
+	mutex sync.Mutex
+	idList
+	runs [historyCount]run
 }
 
 // run is the progress of one thread through useOrder.ids.
@@ -41,16 +61,12 @@ type run struct {
 	stepCount, strayCount int
 }
 
-// addID returns the index of id, and whether it had one before. It requires mutex.
+// addID is that of idList. It requires mutex.
 func (order *useOrder) addID(id uint64) (index int, isKnown bool) {
-	if index, isKnown = order.indexes[id]; isKnown {
-		return index, true
+	if index, isKnown = order.idList.addID(id); index == 0 && !isKnown {
+		order.runs = [historyCount]run{}
 	}
-	if order.indexes == nil || len(order.ids) == maxOrderLength {
-		order.ids, order.indexes, order.runs = nil, map[uint64]int{}, [historyCount]run{}
-	}
-	order.indexes[id], order.ids = len(order.ids), append(order.ids, id)
-	return len(order.ids) - 1, false
+	return index, isKnown
 }
 
 // recordUse returns the inodes that thread is expected to use after id, except those of earlier results.
@@ -83,8 +99,12 @@ func (order *useOrder) recordUse(thread uint32, id uint64) []uint64 {
 func (workers *Workers) ExpectUses(ids []uint64) {
 	workers.order.mutex.Lock()
 	defer workers.order.mutex.Unlock()
+	workers.directories.mutex.Lock()
+	defer workers.directories.mutex.Unlock()
 	for _, id := range ids[:min(len(ids), maxOrderLength/2)] {
-		workers.order.addID(id)
+		if workers.order.addID(id); mayExpireAsDirectory(id) {
+			workers.directories.addID(id)
+		}
 	}
 }
 
@@ -93,12 +113,23 @@ func (workers *Workers) RecordUse(thread uint32, id uint64, isCached bool) {
 	if !isCached || workers.windows == nil || workers.IsWorker(thread) {
 		return
 	}
-	ids := workers.order.recordUse(thread, id)
+	workers.startWindow(workers.order.recordUse(thread, id))
+	if mayExpireAsDirectory(id) {
+		workers.startWindow(workers.directories.recordUse(id, time.Now()))
+	}
+}
+
+// mayExpireAsDirectory reports whether id is a directory whose attributes have a timeout.
+func mayExpireAsDirectory(id uint64) bool {
+	return fragment.IsDirectory(id) && (!fragment.IsSealed(id) || fragment.IsSealedRoot(id))
+}
+
+func (workers *Workers) startWindow(ids []uint64) {
 	if len(ids) == 0 {
 		return
 	}
 	added := &window{ids: ids}
-	for range min(cap(workers.windows), len(ids)) {
+	for range min(cap(workers.predictions), len(ids)) {
 		select {
 		case workers.windows <- added:
 		default:

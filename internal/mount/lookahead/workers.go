@@ -20,6 +20,8 @@ const (
 	workerLifetime = 250 * time.Millisecond
 	// Threads whose IDs are equal modulo historyCount share a history.
 	historyCount = 64
+	// maxQueuedWindowCount bounds the windows that wait for a worker. Each is queued once for each worker.
+	maxQueuedWindowCount = 256
 )
 
 // Mount is what the workers need of a mount.
@@ -46,8 +48,9 @@ type Workers struct {
 		sync.Mutex
 		history
 	}
-	recorder nameRecorder
-	order    useOrder
+	recorder    nameRecorder
+	order       useOrder
+	directories directoryOrder
 }
 
 // workerThread is the state of a worker that the handlers of its requests use.
@@ -64,7 +67,7 @@ func NewWorkers(mount Mount) *Workers {
 	}
 	workerCount := min(coreCount/2, maxWorkerCount)
 	return &Workers{
-		mount: mount, predictions: make(chan *prediction, workerCount), windows: make(chan *window, workerCount), replays: make(chan *replayedDirectory, maxQueuedCount),
+		mount: mount, predictions: make(chan *prediction, workerCount), windows: make(chan *window, maxQueuedWindowCount), replays: make(chan *replayedDirectory, maxQueuedCount),
 	}
 }
 
@@ -113,7 +116,7 @@ func (workers *Workers) startPrediction(predicted *prediction) {
 	}
 }
 
-// startWorker has no effect if all workers are running. Each of those looks for a replay after it has stopped counting as running.
+// startWorker has no effect if all workers are running. Each of those looks for a task after it has stopped counting as running.
 func (workers *Workers) startWorker() {
 	for count := workers.runningCount.Load(); int(count) < cap(workers.predictions); count = workers.runningCount.Load() {
 		if !workers.runningCount.CompareAndSwap(count, count+1) {
@@ -121,7 +124,7 @@ func (workers *Workers) startWorker() {
 		}
 		go func() {
 			err := workers.mount.UseOwnMount(workers.runWorker) // After a failure, the application looks the names up by itself.
-			if workers.runningCount.Add(-1); err == nil && len(workers.replays) > 0 {
+			if workers.runningCount.Add(-1); err == nil && len(workers.replays)+len(workers.windows) > 0 {
 				workers.startWorker()
 			}
 		}()
