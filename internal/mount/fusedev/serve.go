@@ -29,6 +29,13 @@ const (
 	maxReaderCount = 8
 	// backlogThreshold consecutive requests that were already queued add a reader.
 	backlogThreshold = 8
+	// A reader polls for pollDuration before it sleeps, if its previous wait was below busyWaitLimit.
+	pollDuration  = 50 * time.Microsecond
+	busyWaitLimit = 200 * time.Microsecond
+	// It polls for longPollDuration while the moving average of its waits, each at most maxCountedWait, is below busyWaitLimit.
+	longPollDuration  = 250 * time.Microsecond
+	maxCountedWait    = time.Millisecond
+	averagedWaitCount = 8
 	// parkTimeout is how long an unneeded worker keeps its buffers.
 	parkTimeout = 10 * time.Second
 )
@@ -44,7 +51,7 @@ type server struct {
 	// The waits of waiters end when ctx does.
 	waiters     waiterPool
 	readerLimit int32
-	polling     pollingPolicy
+	mayPoll     bool
 	goroutines  sync.WaitGroup
 	interrupts  interruptTable
 	// unpark hands a count in readerCount to a parked worker.
@@ -60,10 +67,10 @@ type worker struct {
 	// receiver is nil for a relayed request, unless its reply can be cancelled.
 	receiver *receiver
 	// backlog counts the consecutive requests that needed no wait.
-	backlog int
-	waits   waitHistory
-	order   orderState
-	iovecs  []unix.Iovec
+	backlog               int
+	lastWait, averageWait time.Duration
+	order                 orderState
+	iovecs                []unix.Iovec
 }
 
 // Serve passes requests to handle, concurrently, until the file system is unmounted or ctx ends.
@@ -90,7 +97,7 @@ func (device *Device) Serve(ctx context.Context, handle Handler) error {
 	coreShare := runtime.GOMAXPROCS(0) / coresPerReader
 	server := &server{
 		device: device, handle: handle, waiters: waiters, unpark: make(chan struct{}),
-		readerLimit: int32(min(max(coreShare, idleReaderCount), maxReaderCount)), polling: pollingPolicy{isEnabled: coreShare > 0},
+		readerLimit: int32(min(max(coreShare, idleReaderCount), maxReaderCount)), mayPoll: coreShare > 0,
 		interrupts: interruptTable{cancels: map[uint64]context.CancelFunc{}},
 	}
 	server.ctx, server.stop = context.WithCancelCause(ctx)
@@ -242,28 +249,41 @@ func (worker *worker) receiveRequest() bool {
 		return true
 	}
 	worker.backlog = 0
-	pollLimit := worker.waits.getPollLimit()
-	for start := getUptime(); worker.ctx.Err() == nil; {
-		switch now := getUptime(); {
-		case now-start < pollLimit && worker.polling.mayPoll(now):
+	pollLimit := worker.getPollLimit()
+	for start := time.Now(); worker.ctx.Err() == nil; {
+		switch {
+		case time.Since(start) < pollLimit:
 			_, _, _ = syscall.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-			worker.polling.recordYield(now, getUptime())
 		case worker.readerCount.Load() > idleReaderCount:
 			if !worker.parkIfAbove(idleReaderCount) {
 				return false
 			}
-			start, pollLimit = getUptime(), pollDuration
+			if start = time.Now(); worker.mayPoll {
+				pollLimit = pollDuration
+			}
 		default:
 			if err := worker.waiters.waitForRequest(); err != nil {
 				worker.stop(err)
 			}
 		}
 		if worker.tryRead() {
-			worker.waits.recordWait(getUptime() - start)
+			worker.lastWait = time.Since(start)
+			worker.averageWait += (min(worker.lastWait, maxCountedWait) - worker.averageWait) / averagedWaitCount
 			return true
 		}
 	}
 	return false
+}
+
+func (worker *worker) getPollLimit() time.Duration {
+	switch {
+	case worker.mayPoll && worker.averageWait < busyWaitLimit:
+		return longPollDuration
+	case worker.mayPoll && worker.lastWait < busyWaitLimit:
+		return pollDuration
+	default:
+		return 0
+	}
 }
 
 func (worker *worker) tryRead() bool {
