@@ -17,6 +17,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [A restore begins a cluster generation](cluster-generations.md)
 - [The cluster's format version](cluster-version.md)
 - [A model of the kernel for the size and the pages](coherence-model.md)
+- [Serving a caller on its own processor](colocated-replies.md)
 - [Commands reach the mount from any namespace](commands-in-containers.md)
 - [The latency of one durable change](commit-latency.md)
 - [Reclaiming overwritten bytes](compaction.md)

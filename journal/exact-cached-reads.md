@@ -36,4 +36,4 @@ Three smaller promises need the request too. Only a direct READ names its lock o
 
 ## Choice
 
-Handles stay direct, except those of sealed files and with `--cached-reads`. The request itself had to become cheaper.
+Handles stay direct, except those of sealed files and with `--cached-reads`. [Making the request itself cheaper](colocated-replies.md) was the next attempt.

@@ -48,3 +48,15 @@ Background work only adds, so the test takes the lowest of up to four trials, an
 the count. One cluster per case would avoid that work, but cost 80 s more (calculated). Timeouts have no such allowance: one in any trial fails the test.
 
 The simulator's `--metrics` is off by default, because `/debug/pprof/` has no authentication and other local users can reach loopback.
+
+## Three ratios that were noise
+
+A run from `d8119663` to `ca6a3b1b` on a busy host had three ratios just below the limit. Five alternating rounds from `d8119663` to `c11d44bb`, on five cores of a busy machine, repeated none of them.
+
+| Measurement | Then | Old ms | New ms | Median ratio |
+|---|---|---|---|---|
+| `mount/loads/second-mount` | 1.17 | 311 (269–331) | 296 (269–324) | 0.95 |
+| `client/listings/cold` | 1.15 | 145 (107–173) | 115 (96–208) | 0.82 |
+| `mount/listings/remote` | 1.16 | 121 (110–157) | 125 (114–151) | 1.04 |
+
+Each range is wider than the earlier difference. No profile was taken.
