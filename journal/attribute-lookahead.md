@@ -50,3 +50,20 @@ Warm load on five cores of a busy machine, with two workers, alternating:
 With the library sealed, on the same cores, the difference was within the noise: 1.21, 1.08 and 1.05 s with it, and 1.51 and 0.98 s without, beside 0.57 to 0.87 s on the local disk.
 That load still sends 10,800 requests. By the counts of an ordinary load, about 6,000 are the OPEN and RELEASE of each file, which only a whole mount can do without. Most others should be the lookups
 of the ordinary directories and links above the versions, and the attributes of the sealed roots. The sealed load was not measured on idle cores.
+
+## Directories in another order
+
+A trace of a sealed warm load showed no worker while one thread read the attributes of 300 assets. It waited for two LOOKUP requests and a GETATTR for each, because many threads had opened
+those assets in another order. Directories now have an order of their own, in regions of 64. Four requests within 100 ms make the workers `stat` their region, at most every 500 ms,
+so a wrong guess costs 15 `stat` calls for each request. Files are left out: that phase needs none of the 1,500 layers.
+
+| Sealed warm load, five cores of a busy machine, alternating | Reading attributes, s | Whole load, s |
+|---|---|---|
+| Without regions | 0.22, 0.35, 0.26 | 0.98, 1.29, 1.09 |
+| With them | 0.16, 0.18, 0.16 | 0.97, 1.04, 0.97 |
+| Local disk | 0.15, 0.14, 0.26 | 0.70, 0.61, 0.79 |
+
+The requests rose from 11,000 or 12,000 to 12,000 or 13,000. With an ordinary library on 32 cores, whose host was busy, that phase took 0.24 to 0.37 s with regions and 0.24 to 0.32 s without: no gain was measurable.
+
+A timeout as long as the lease would be safe for the attributes of a sealed root, whose permissions never change. It is not used, because `mount --takeover` waits only 750 ms for all attributes to expire.
+Of the sealed load's other requests, 6,000 are OPEN and RELEASE. Passthrough needs both too, and a kernel that is refused one OPEN sends none for the whole mount.
