@@ -45,10 +45,11 @@ func (order *directoryOrder) recordUse(id uint64, now time.Time) []uint64 {
 	order.mutex.Lock()
 	defer order.mutex.Unlock()
 	index, isKnown := order.addID(id)
-	if !isKnown {
+	regionIndex := index / regionLength
+	regionEnd := (regionIndex + 1) * regionLength
+	if !isKnown || regionEnd > len(order.ids) { // The few directories of an incomplete region are not worth starting the workers.
 		return nil
 	}
-	regionIndex := index / regionLength
 	for len(order.regions) <= regionIndex {
 		order.regions = append(order.regions, region{})
 	}
@@ -63,5 +64,5 @@ func (order *directoryOrder) recordUse(id uint64, now time.Time) []uint64 {
 		return nil
 	}
 	used.sweptAt = now
-	return order.ids[regionIndex*regionLength : min((regionIndex+1)*regionLength, len(order.ids))]
+	return order.ids[regionEnd-regionLength : regionEnd]
 }

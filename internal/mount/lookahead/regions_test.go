@@ -56,6 +56,15 @@ func TestRegionIsSweptOnlyForFrequentUsesAndOncePerTimeout(t *testing.T) {
 	}
 }
 
+func TestIncompleteRegionIsNotSwept(t *testing.T) {
+	var order directoryOrder
+	for range 2 {
+		if _, workerCount := visitDirectories(&order, listIDs(regionLength-1), time.Now(), 0); workerCount != 0 {
+			t.Errorf("workers fetched %d of %d directories, expected none", workerCount, regionLength-1)
+		}
+	}
+}
+
 func TestDirectoryOrderIsBounded(t *testing.T) {
 	var order directoryOrder
 	ids := listIDs(maxOrderLength + 1)
