@@ -68,7 +68,7 @@ func IsLeased(operation *pb.Operation) bool {
 // RevokesPins reports whether operation changes state that path pins cover.
 func RevokesPins(operation *pb.Operation) bool {
 	changesPermissions := setsPermissions(operation) || operation.GetDetachSites() != 0 // A restored directory may differ from its pins.
-	return fragment.IsDirectory(operation.Fragment) && (changesPermissions || operation.GetChangeLink() != nil || operation.GetSetQuota() != nil)
+	return operation.GetSetQuota() != nil || fragment.IsDirectory(operation.Fragment) && (changesPermissions || operation.GetChangeLink() != nil)
 }
 
 func setsPermissions(operation *pb.Operation) bool {
