@@ -36,6 +36,7 @@ One run each on 32 idle cores, with `dd` and `roamfs move` on a simulation of tw
 for about 2 GB. That is 3.7 s per GB, presumably for pages that the VM's host must first provide, and allows 6 Gbit/s. Several open segments would lift it, and need another
 layout of the cache's state. The pacer also takes 2.5 s to find the link's rate, once per session.
 
-**The move still falls to about 1.2 Gbit/s after 4 s.** So the window was not the only cause of that shape, if it was one. The virtual disk is the suspect: writing the
-test's files with three replicas reached only about 0.65 GB/s, by subtraction from the run's time, and 1.7 Gbit/s with three replicas are 0.62 GB/s. `dd` of zeros reaches 2.5 GB/s, which
-may not show the sustained rate. A run with the nodes' data in memory would decide it.
+**The move still falls to about 1.2 Gbit/s after 4 s, and that is the disk.** Nine writers of random bytes with `fdatasync` got 2,800 MiB in their first second, and then 432 MiB/s.
+With three replicas that is 1.2 Gbit/s. `dd` of zeros had shown 2.5 GB/s, and misled me: the window was probably not the cause of that shape, and its change has no measured gain.
+
+With the nodes' data in memory, 5 GiB moved at 3.6 Gbit/s, and at about 4.7 after the ramp. The destination took 33 CPU seconds per GiB. That run has no profile.
