@@ -36,6 +36,13 @@ Two sites with 64 shards, 150 ms apart, on two shared cores. One run, and two fo
 | From reaching a limit to `EDQUOT`, at another site than the quota's, 1 level below it | 0.09 and 0.16 s |
 | The same, 15 levels below | 0.28 and 0.36 s |
 
+Those times to `EDQUOT` are from before the second of these two faults, which an independent tester (a model) found.
+
+| Fault | Fix |
+|---|---|
+| Above the limit, `cp new scene` emptied `scene`: the truncation was saved, and the new bytes counted as growth. | The `open` is refused. Letting the file regain its size would need a record that outlasts failovers and moves, and would still empty a file whose new version is larger. |
+| A move gave `EDQUOT` for 0.15 to 0.45 s at 75% of the quota, because the destination added its new total to the source's old one. | Each site counts with its lowest total of the last 2.5 s, which adds that time to the overshoot. Requiring the sum to stay above the limit would not do, since a long move counts some files twice all the time. |
+
 ## Costs
 - By calculation, about 300 bytes of a leader's memory for each directory, and 60 of a follower's.
 - A new leader exchanges a report with each shard of its site. A query asks each shard for its age.

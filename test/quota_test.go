@@ -75,9 +75,15 @@ func TestQuotaHoldsAtAllSitesAndLosesNothingSaved(t *testing.T) {
 			_, err := file.WriteString("x")
 			return errors.Join(err, file.Close())
 		})
-		file := openTestFile(t, directory+"/saved", os.O_WRONLY)
-		_, err := file.WriteString("overwritten")
-		harness.RequireNoError(t, errors.Join(err, file.Close()))
+		if err := os.WriteFile(directory+"/saved", []byte("new"), 0o644); !errors.Is(err, syscall.EDQUOT) {
+			t.Fatalf("a rewrite with O_TRUNC in %s gave %v, expected EDQUOT", directory, err)
+		}
+		// The refused bytes fail the file's saves until the kernel has released their descriptor.
+		waitForResult(t, "a write in place is saved", nil, func(int) error {
+			file := openTestFile(t, directory+"/saved", os.O_WRONLY)
+			_, err := file.WriteString("overwritten")
+			return errors.Join(err, file.Close())
+		})
 		saved, err := os.ReadFile(directory + "/saved")
 		if harness.RequireNoError(t, err); len(saved) < fileSize || strings.TrimRight(string(saved), "x") != "overwritten" {
 			t.Fatalf("%s/saved has %d bytes that start with %.20q", directory, len(saved), saved)

@@ -33,11 +33,13 @@ func (keeper *totalsKeeper) pollQuotas(site uint32, directories []uint64) {
 }
 
 // exceedsQuota reports whether a reached limit forbids mutation, whose first fragment is id. Whatever frees space, or
-// takes none, is permitted, so a file can always be overwritten, shortened, renamed and removed.
+// takes none, is permitted, except an open with O_TRUNC: it would discard saved bytes for new ones that are then refused.
 func (keeper *totalsKeeper) exceedsQuota(id uint64, mutation *pb.Mutation) bool {
 	update := mutation.GetUpdate()
 	change, write, attributes := update.GetCommitWrite().GetChange(), update.GetWriteThrough(), update.GetSetAttributes()
-	mayGrow := mutation.GetCreate() != nil || change != nil || write != nil || attributes.GetSize() > 0
+	// The kernel sends that truncation without its descriptor, like one by path.
+	isRewrite := update.GetAcquireWrite().GetTruncate() || attributes != nil && attributes.Size != nil && *attributes.Size == 0 && !attributes.IsOpen
+	mayGrow := isRewrite || mutation.GetCreate() != nil || change != nil || write != nil || attributes.GetSize() > 0
 	if !mayGrow {
 		return false
 	}
@@ -50,5 +52,5 @@ func (keeper *totalsKeeper) exceedsQuota(id uint64, mutation *pb.Mutation) bool 
 	if write != nil {
 		newSize = state.GetWriteOffset(inode, write) + uint64(len(write.Data))
 	}
-	return exceeded&treeusage.ByteLimit != 0 && newSize > inode.GetSize()
+	return exceeded&treeusage.ByteLimit != 0 && (isRewrite && inode.GetSize() > 0 || newSize > inode.GetSize())
 }

@@ -51,11 +51,16 @@ func (keeper *totalsKeeper) GetOwnedOrPinned(directory uint64) *pb.Inode {
 
 // startPeriodicWork sends nothing while nothing changes and no directory has a quota.
 func (keeper *totalsKeeper) startPeriodicWork() {
+	keeper.rollup.SampleQuotas(keeper.env.Now())
+	keeper.takeChanges()
+	keeper.startQuotaPolls()
+}
+
+func (keeper *totalsKeeper) takeChanges() {
 	changed, isComplete := keeper.config.DirectTotals.TakeChanges()
 	if isComplete {
 		keeper.rollup.AddChanges(changed, keeper.env.Now())
 		keeper.startProcessing()
-		keeper.startQuotaPolls()
 	}
 }
 
@@ -166,7 +171,7 @@ func (keeper *totalsKeeper) querySite(directory uint64) *pb.SiteTotals {
 }
 
 func (keeper *totalsKeeper) describeAge() *pb.SiteTotals {
-	keeper.startPeriodicWork() // An idle site then has an age of zero.
+	keeper.takeChanges() // An idle site then has an age of zero.
 	if !keeper.rollup.IsComplete() {
 		return &pb.SiteTotals{IsCounting: true}
 	}

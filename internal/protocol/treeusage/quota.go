@@ -19,11 +19,48 @@ const (
 	FileLimit
 )
 
-// quotaState is what this site knows of the other sites' use of one quota.
+// windowLength is the number of calls of SampleQuotas over which a site's lowest total counts. What is moving or being renamed is
+// in two totals until the decrease has arrived too, and must not cause a refusal. With that minimum it counts at most once.
+const windowLength = 5
+
+// ownSite is the key of this site's totals among those of the others.
+const ownSite = 0
+
+// quotaState is what this site knows of the use of one quota.
 type quotaState struct {
 	limits *pb.Quota
-	// peers has the latest answer of each site. reserves has the share of each site that has not answered since.
-	peers, reserves map[uint32]state.Totals
+	// latest has the latest total of each site, and window those of the last samples. Before the first, all are zero.
+	latest map[uint32]state.Totals
+	window [windowLength]map[uint32]state.Totals
+	// reserves has the share of each site that has not answered since its element of latest.
+	reserves map[uint32]state.Totals
+}
+
+// sumConfirmedTotals adds the reserves, and each site's lowest values within the window.
+func (quota *quotaState) sumConfirmedTotals() state.Totals {
+	sum := sumTotals(state.Totals{}, quota.reserves)
+	for site, lowest := range quota.latest {
+		for _, sample := range quota.window {
+			earlier := sample[site]
+			lowest.ByteCount, lowest.FileCount = min(lowest.ByteCount, earlier.ByteCount), min(lowest.FileCount, earlier.FileCount)
+			lowest.DirectoryCount = min(lowest.DirectoryCount, earlier.DirectoryCount)
+		}
+		sum = sum.Add(lowest)
+	}
+	return sum
+}
+
+// SampleQuotas advances the window of each quota. The leader calls it twice a second.
+func (rollup *Rollup) SampleQuotas(now clock.Instant) {
+	for _, directory := range rollup.ListQuotas() {
+		quota := rollup.quotas[directory]
+		previous := quota.sumConfirmedTotals()
+		copy(quota.window[:], quota.window[1:])
+		quota.window[windowLength-1] = maps.Clone(quota.latest)
+		if quota.sumConfirmedTotals() != previous {
+			rollup.pending.addDirectory(directory, now)
+		}
+	}
 }
 
 // updateQuota keeps the state while inode is nil, so that the renewal of a pin forgets no reserve.
@@ -33,9 +70,13 @@ func (rollup *Rollup) updateQuota(directory uint64, inode *pb.Inode) {
 	case inode.GetQuota() != nil && quota != nil:
 		quota.limits = inode.Quota
 	case inode.GetQuota() != nil:
-		rollup.quotas[directory] = &quotaState{inode.Quota, map[uint32]state.Totals{}, map[uint32]state.Totals{}}
+		quota = &quotaState{limits: inode.Quota, latest: map[uint32]state.Totals{}, reserves: map[uint32]state.Totals{}}
+		rollup.quotas[directory] = quota
 	case inode != nil || rollup.totals[directory].IsZero():
 		delete(rollup.quotas, directory)
+	}
+	if quota != nil {
+		quota.latest[ownSite] = rollup.totals[directory]
 	}
 }
 
@@ -62,14 +103,11 @@ func (rollup *Rollup) GetExceededLimits(inode *pb.Inode) (exceeded LimitSet) {
 	if parent := getParent(inode); parent != 0 {
 		exceeded = rollup.links[fragment.GetShard(parent)].incoming[parent].exceeded
 	}
-	if inode.GetQuota() == nil {
+	quota := rollup.quotas[inode.GetId()]
+	if quota == nil || inode.Quota == nil {
 		return exceeded
 	}
-	used := rollup.totals[inode.Id]
-	if quota := rollup.quotas[inode.Id]; quota != nil {
-		used = sumTotals(sumTotals(used, quota.peers), quota.reserves)
-	}
-	return exceeded | findExceededLimits(inode.Quota, used)
+	return exceeded | findExceededLimits(inode.Quota, quota.sumConfirmedTotals())
 }
 
 // ListQuotas returns, sorted, the directories of this shard for which the site needs the other sites' totals.
@@ -81,8 +119,8 @@ func (rollup *Rollup) SetPeerTotals(directory uint64, site uint32, totals state.
 	if quota == nil {
 		return
 	}
-	if _, isReserved := quota.reserves[site]; isReserved || quota.peers[site] != totals {
-		quota.peers[site] = totals
+	if _, isReserved := quota.reserves[site]; isReserved || quota.latest[site] != totals {
+		quota.latest[site] = totals
 		delete(quota.reserves, site)
 		rollup.pending.addDirectory(directory, now)
 	}
@@ -98,7 +136,7 @@ func (rollup *Rollup) ReserveShare(directory uint64, site uint32, siteCount int,
 	if _, isReserved := quota.reserves[site]; isReserved {
 		return
 	}
-	used := sumTotals(rollup.totals[directory], quota.peers)
+	used := sumTotals(state.Totals{}, quota.latest)
 	quota.reserves[site] = state.Totals{
 		ByteCount: max(0, int64(quota.limits.ByteLimit)-used.ByteCount) / int64(siteCount),
 		FileCount: max(0, int64(quota.limits.FileLimit)-used.FileCount-used.DirectoryCount) / int64(siteCount),

@@ -148,6 +148,7 @@ func (site *site) changeRows() {
 
 func (site *site) runLeader() {
 	running := site.leaders[site.random.IntN(testShardCount)]
+	running.SampleQuotas(site.now)
 	running.AddChanges(slices.Sorted(maps.Keys(running.changed)), site.now)
 	clear(running.changed)
 	running.ProcessChanges(1+site.random.IntN(20), site.now)
@@ -195,7 +196,7 @@ func (site *site) runUntilCurrent() bool {
 	for _, directory := range slices.Sorted(maps.Keys(site.unpinned)) {
 		site.changeInode(directory, func(*pb.Inode) { delete(site.unpinned, directory) })
 	}
-	for range 100_000 {
+	for currentCount, round := 0, 0; round < 100_000; round++ {
 		lastChange := site.now
 		for range 50 {
 			site.runStep()
@@ -203,7 +204,10 @@ func (site *site) runUntilCurrent() bool {
 		isBehind := func(leader *leader) bool {
 			return !leader.IsComplete() || leader.GetOldestChange() <= lastChange || leader.HasWork()
 		}
-		if len(site.inFlight) == 0 && !slices.ContainsFunc(site.leaders[:], isBehind) {
+		if currentCount++; len(site.inFlight) > 0 || slices.ContainsFunc(site.leaders[:], isBehind) {
+			currentCount = 0
+		}
+		if currentCount > windowLength { // Each round has had a sample of each leader.
 			return true
 		}
 	}
@@ -288,6 +292,31 @@ func TestSidesOfACutShareWhatIsFree(t *testing.T) {
 		}
 		if isExceededAt(limit - 1) {
 			t.Errorf("the shares of the sites %v outlast their answers", unreachable)
+		}
+	}
+}
+
+// The destination has counted a moved file, and the source's answers have it for three more samples.
+func TestMovedBytesCountOnce(t *testing.T) {
+	const size, source = 300, 2
+	site := newSite(0)
+	site.addInode(false)
+	file, root := site.ids[1], fragment.RootID
+	site.changeInode(file, func(inode *pb.Inode) { inode.Size = 0 })
+	site.changeInode(root, func(inode *pb.Inode) { inode.Quota = &pb.Quota{ByteLimit: size + 1} })
+	site.runUntilCurrent()
+	rootLeader := site.leaders[fragment.GetShard(root)]
+	rootLeader.SetPeerTotals(root, source, state.Totals{ByteCount: size}, site.now)
+	site.runUntilCurrent()
+	rootLeader.receiveValue(&rootLeader.links[(rootLeader.shard+1)%testShardCount], root, value{totals: state.Totals{ByteCount: size, FileCount: 1}}, site.now)
+	for sample := range 3 * windowLength {
+		if sample == 3 {
+			rootLeader.SetPeerTotals(root, source, state.Totals{}, site.now)
+		}
+		rootLeader.ProcessChanges(100, site.now)
+		rootLeader.SampleQuotas(site.now)
+		if rootLeader.GetExceededLimits(site.inodes[root]) != 0 {
+			t.Fatalf("the limit of %d bytes is reached at sample %d, with a file of %d", size+1, sample, size)
 		}
 	}
 }
