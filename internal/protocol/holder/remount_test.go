@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -26,6 +27,25 @@ func TestSuccessorIgnoresGrantThatItsPredecessorHasSeenRecalled(t *testing.T) {
 	outcome := site.startRead(testFile)
 	site.sendGrants(site.takeRequest(), makeGrant(testFile, 2, 3))
 	site.requireVersion(outcome, 2)
+}
+
+func TestSuccessorAcceptsOnlyRenewalsOfItsOwnHeartbeats(t *testing.T) {
+	site := newFixture(t)
+	requestRenewal := func() *pb.Message {
+		round := new(heartbeatRound)
+		round.addShard(1, 0, nil)
+		site.session.sendNodeHeartbeats(tick{}, round)
+		answer, _ := lease.AnswerNodeHeartbeat(site.takeRequest(), site.Now(), func(uint32) *lease.Renewer { return nil })
+		return answer
+	}
+	delayed := requestRenewal()
+	site.replaceSession()
+	if !site.session.isReplyToPredecessor(delayed) {
+		t.Errorf("the successor accepts its predecessor's renewal {%v}", delayed)
+	}
+	if own := requestRenewal(); site.session.isReplyToPredecessor(own) {
+		t.Errorf("the successor ignores its own renewal {%v}", own)
+	}
 }
 
 func TestSuccessorContinuesTheSequenceOfMutations(t *testing.T) {

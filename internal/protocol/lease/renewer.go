@@ -187,7 +187,8 @@ func AnswerNodeHeartbeat(request *pb.Message, now clock.Instant, getRenewer func
 		}
 	}
 	return &pb.Message{
-		From: &pb.Address{Site: site}, To: request.From, SentAtNs: request.SentAtNs, IsPeriodic: true, Body: &pb.Message_NodeRenewal{NodeRenewal: renewal},
+		From: &pb.Address{Site: site}, To: request.From, RequestId: request.RequestId, SentAtNs: request.SentAtNs, IsPeriodic: true,
+		Body: &pb.Message_NodeRenewal{NodeRenewal: renewal},
 	}, declined
 }
 
