@@ -31,6 +31,9 @@ for 2 s, and the `READ` failed. So a call that sets the flag is not served while
 A copy that was shortened to a page boundary of the target could end inside a page of the source. The caller's next call then read the rest of that page later, and the history check found it torn.
 Such a call is left to the kernel.
 
+The kernel shortens a range to its own size, which can be the marker. Its copy within one file then extended the source, and went on to read the hole: 1,000,000 bytes came from a file of 100,010.
+The mount now serves such a call also unaligned, if the target's pages are beyond the end and so have no stores. The other cases remain under bug 310, as does the kernel's `EINVAL` for an overlap, which precedes any request.
+
 Punching zeroes partial pages in place after the reply, whenever its thread runs. The mount drops those two pages again once the call has ended.
 
 ## Holes

@@ -29,7 +29,7 @@ func TestRangeChanges(t *testing.T) {
 	}{
 		{"sharing", checkCopySharesExtents}, {"random", checkRandomRangeChanges}, {"mapping", checkRangeChangesBesideMappings},
 		{"writer", checkCopyBesideWriter}, {"unnamed", checkUnnamedFile}, {"extension", checkExtensionByZeroing},
-		{"unaligned", checkUnalignedCopy},
+		{"unaligned", checkUnalignedCopy}, {"self", checkCopyEndsWithItsSource},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			local := cluster.GetPath("vancouver-1", test.name)
@@ -183,6 +183,21 @@ func checkUnalignedCopy(t *testing.T, local, remote string) {
 		t.Fatalf("one call has copied %d bytes (%v), expected %d", copiedLength, err, length)
 	}
 	harness.RequireNoError(t, harness.CheckContent(remote+"/target", slices.Concat(content[512:512+length], content[length:])))
+}
+
+// checkCopyEndsWithItsSource copies within a file whose size in the kernel is the marker, after another mount's append.
+func checkCopyEndsWithItsSource(t *testing.T, local, remote string) {
+	const length = 1_000_000
+	for index, test := range []struct{ size, sourceOffset, targetOffset int64 }{{100_010, 0, 1_281_139}, {5000, 7, 1_281_139}, {128<<10 + 512, 512, 2 << 20}} {
+		name, content := fmt.Sprint("/", index), generateContent(1, int(test.size))
+		harness.RequireNoError(t, os.WriteFile(local+name, content[:test.size-10], 0o644))
+		file, appender := openForTest(t, local+name, os.O_RDWR), openForTest(t, remote+name, os.O_WRONLY|os.O_APPEND)
+		_, err := appender.Write(content[test.size-10:])
+		harness.RequireNoError(t, errors.Join(err, appender.Close()))
+		expected := slices.Concat(content, make([]byte, test.targetOffset-test.size), content[test.sourceOffset:])
+		_, err = unix.CopyFileRange(int(file.Fd()), &test.sourceOffset, int(file.Fd()), &test.targetOffset, length, 0)
+		harness.RequireNoError(t, errors.Join(err, harness.CheckContent(local+name, expected), harness.CheckContent(remote+name, expected)))
+	}
 }
 
 func checkExtensionByZeroing(t *testing.T, local, remote string) {

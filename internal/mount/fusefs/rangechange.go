@@ -78,14 +78,15 @@ func (fs *fileSystem) zeroRange(request request, input *fuse.FallocateIn) error 
 //
 // After a success, the kernel discards each page that the copy touches, with the stores that a mapping has made beside the copy. So
 // a copy here starts at a page boundary, and ends at one or at the end of the file. Nor does it have 0 bytes, for which
-// some kernels discard all pages.
+// some kernels discard all pages. A copy to pages beyond the end of its own file needs no alignment, because those have no stores.
 func (fs *fileSystem) copyRange(request request) error {
 	input, _ := fusedev.ParseInput[fuse.CopyFileRangeIn](request.Request)
 	source, pageMask := fs.files.getState(input.FhIn), uint64(os.Getpagesize()-1)
 	change := rangeChange{request: request, file: fs.files.getState(input.FhOut), offset: input.OffOut}
 	change.request.id = input.NodeIdOut // The node ID of a file is its fragment's.
 	target := change.request.id
-	if input.OffOut&pageMask != 0 || fs.cache.MayHaveStores(request.id) || fs.cache.MayHaveStores(target) || fs.cache.MayBlockOnFills(target, input.OffOut+input.Len) {
+	mayReadOwnWrites := target == request.id && input.OffOut > input.OffIn
+	if input.OffOut&pageMask != 0 && !mayReadOwnWrites || fs.cache.MayHaveStores(request.id) || fs.cache.MayHaveStores(target) || fs.cache.MayBlockOnFills(target, input.OffOut+input.Len) {
 		return volume.ErrCannotShare
 	}
 	if earlier := fs.getSplitWrite(target); earlier != nil && earlier.isEndedBy(change.request) { // The call has only the target's lock.
@@ -95,6 +96,16 @@ func (fs *fileSystem) copyRange(request request) error {
 	change.call = fs.beginLockedCall(request, target)
 	if err := errors.Join(fs.mappings.WaitForStores(request.id), fs.mappings.WaitForStores(target)); err != nil {
 		return err
+	}
+	// The kernel shortens the range to its own size, which can be the marker. Its copy would then go on to read the hole that it creates.
+	var exceedsSource bool
+	if mayReadOwnWrites {
+		attributes, err := fs.backend.GetAttributes(request.getReadContext(), target)
+		containsEnd := input.OffIn < attributes.Size && attributes.Size < input.OffIn+input.Len
+		exceedsSource = err == nil && containsEnd && input.OffOut&^pageMask >= attributes.Size
+		if input.OffOut&pageMask != 0 && !exceedsSource {
+			return volume.ErrCannotShare
+		}
 	}
 	copied, err := source.handle.ReadForCopy(source.lockOptions.applyToAccess(request.getReadContext()), input.OffIn, min(input.Len, math.MaxUint32&^pageMask))
 	if fs.waits != nil && errors.Is(err, syscall.EHOSTUNREACH) {
@@ -106,8 +117,11 @@ func (fs *fileSystem) copyRange(request request) error {
 	if err != nil {
 		return err
 	}
+	if exceedsSource {
+		copied.MaxTargetSize = input.OffOut &^ pageMask
+	}
 	for copied.MustReachEnd = copied.Length&pageMask != 0; copied.Length > 0; copied.MustReachEnd = false {
-		if input.OffIn&pageMask != 0 && copied.Length&pageMask == 0 && copied.Length < input.Len {
+		if !exceedsSource && input.OffIn&pageMask != 0 && copied.Length&pageMask == 0 && copied.Length < input.Len {
 			break // The caller's next call would read the rest of a page of the source at another instant.
 		}
 		change.length = copied.Length

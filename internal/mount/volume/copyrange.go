@@ -36,6 +36,8 @@ type CopiedRange struct {
 	Length uint64
 	// MustReachEnd makes WriteCopy fail with ErrSizeChanged if the target has bytes after the copy.
 	MustReachEnd bool
+	// MaxTargetSize, if not 0, makes WriteCopy fail with ErrCannotShare if the target is larger.
+	MaxTargetSize uint64
 
 	// data is overlaid by slices, whose extents have a claim_file.
 	data   []byte
@@ -153,6 +155,8 @@ func (handle *Handle) WriteCopy(ctx context.Context, copied *CopiedRange, offset
 		switch {
 		case len(copied.slices) > 0 && writer.Fence != copied.fence:
 			return 0, ErrCannotShare // The references may have ended with the previous lease.
+		case copied.MaxTargetSize != 0 && writer.buffer.GetSize(base) > copied.MaxTargetSize:
+			return 0, ErrCannotShare
 		case copied.MustReachEnd && writer.buffer.GetSize(base) > offset+copied.Length:
 			return 0, ErrSizeChanged
 		}
