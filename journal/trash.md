@@ -40,7 +40,16 @@ An entry is in the shard of its file, which need not be that of its directory, s
 1,536 shards costs their product. Instead each shard returns its distinct directories, and the mount intersects those with the tree. It walks down the tree while that has
 fewer than 32 entries per directory with trash, and otherwise up from those directories. So the cost is bounded by the trash, not by the tree.
 
+## Who may read an entry
+
+An entry records only its own directory, because its shard knows no other. A `chmod 755` two levels up, or a move out of a private directory, thus exposed an earlier secret.
+Recording all ancestors would cost each unlink their reads. Instead a directory records the time of its last change that may have admitted more users, and older entries below it are left to root, their owner
+and their remover. The price: after a move to another parent, a colleague can no longer restore what others had removed before.
+
 ## Space
+
+`df` first counted all extents of all entries as free, so `cp a b; rm b` showed the bytes of `a` as free. An entry now leaves out the extents that it shares when it is added.
+An exact count would have to follow each reference across shards, since the entry of a copy keeps that copy's references. That was not built, and bug 545 is what remains.
 
 The first version discarded on each node that could not store a put. It failed its test in two ways:
 

@@ -10,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/guhl-pictures/roamfs/internal/lab/sim"
 	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
@@ -61,6 +64,7 @@ func TestTrash(t *testing.T) {
 	cluster := startClusterForUsers(t, buildTrashTopology(2))
 	for name, check := range map[string]func(t *testing.T, local, remote string){
 		"files": checkTrashOfFiles, "trees": checkTrashOfTrees, "selection": checkTrashSelection, "rights": checkTrashRights,
+		"exposure": checkTrashExposure, "recreation": checkTrashOfRecreatedDirectories, "group": checkRestoreInheritsGroup,
 	} {
 		t.Run(name, func(t *testing.T) {
 			local := cluster.GetPath("vancouver-1", name)
@@ -150,6 +154,46 @@ chmod 600 shared/secret; chmod 4755 shared/public; rm */*; chmod 755 opened`)
 	output, _ = runScript(local, firstUID, `"$0" trash restore shared/public 2>/dev/null; stat -c '%u %a' shared/public`)
 	if expected := fmt.Sprint(firstUID, " 755\n"); output != expected {
 		t.Errorf("another user's restore has the owner and mode %q, expected %q", output, expected)
+	}
+}
+
+// checkTrashExposure changes a directory two levels above a removed file.
+func checkTrashExposure(t *testing.T, local, remote string) {
+	requireScript(t, local, fmt.Sprintf(`chmod 777 .; mkdir -m 700 mode owner acl parent removed; mkdir -m 755 public; mkdir -m 705 narrowed
+for top in *; do mkdir $top/docs; echo data >$top/docs/file; done; touch mode/docs/own; chown %d mode/docs/own; touch mode/docs/later; rm */docs/file mode/docs/own
+chmod 755 mode removed; chown %[1]d owner; mv parent/docs moved; rm -r removed mode/docs/later; chmod 775 public; chmod 505 narrowed; mv public renamed`, firstUID))
+	acl := permission.EncodeACL(
+		permission.ACLEntry{Tag: permission.TagOwner, Access: 7}, permission.ACLEntry{Tag: permission.TagUser, Access: 5, ID: firstUID},
+		permission.ACLEntry{Tag: permission.TagOwningGroup}, permission.ACLEntry{Tag: permission.TagMask, Access: 5}, permission.ACLEntry{Tag: permission.TagOther},
+	)
+	harness.RequireNoError(t, unix.Setxattr(local+"/acl", permission.AccessACLXattr, []byte(acl), 0))
+	output, _ := runScript(remote, firstUID, `"$0" trash list . | grep -o '".*"' | sort | xargs`)
+	if expected := "./mode/docs/later ./mode/docs/own ./narrowed/docs/file ./removed ./removed/docs ./renamed/docs/file\n"; output != expected {
+		t.Errorf("another user's list has %q, expected %q", output, expected)
+	}
+	for _, directory := range []string{"mode/docs", "owner/docs", "acl/docs", "moved", "removed/docs"} {
+		expectScriptFailure(t, remote, firstUID, `"$0" trash restore --as copy `+directory+"/file", "permission denied")
+		requireScript(t, remote, `"$0" trash restore --as copy `+directory+"/file; rm copy")
+	}
+	if output, isSuccess := runScript(remote, firstUID, `"$0" trash restore --as copy renamed/docs/file`); !isSuccess {
+		t.Errorf("another user's restore of a public file has failed: %s", output)
+	}
+}
+
+func checkTrashOfRecreatedDirectories(t *testing.T, local, _ string) {
+	for index, removal := range []string{"rm -r $top/*", "rm -r $top", "rm -r $top; mkdir $top"} {
+		requireScript(t, local, fmt.Sprintf(`top=%d
+for version in 1 2 3; do mkdir -p $top/render/sub; touch $top/render/sub/$version; echo $version >$top/render/log; %s; done
+"$0" trash restore $top --since 1h; test "$(ls $top/render/sub | xargs)" = "1 2 3"; test "$(cat $top/render/log)" = 3`, index, removal))
+	}
+}
+
+// checkRestoreInheritsGroup restores as a user outside the group of a set-group-ID directory.
+func checkRestoreInheritsGroup(t *testing.T, local, _ string) {
+	requireScript(t, local, fmt.Sprintf(`chgrp 500 .; chmod 2777 .; mkdir -p shot/sub; touch shot/sub/program; chown %d shot/sub/program; chmod 2755 shot/sub/program; rm -r shot`, firstUID))
+	output, _ := runScript(local, firstUID, `"$0" trash restore shot 2>/dev/null; stat -c '%g %a' shot shot/sub shot/sub/program | xargs`)
+	if expected := "500 2755 500 2755 500 755\n"; output != expected {
+		t.Errorf("the restored tree has the groups and modes %q, expected %q", output, expected)
 	}
 }
 

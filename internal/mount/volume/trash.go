@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"path"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
@@ -43,6 +46,8 @@ func FormatTrashID(entry *pb.TrashEntry) string {
 type trashSearch struct {
 	*trashIndex
 	caller *pb.Credentials
+	// exposureTimes has the latest Inode.exposure_time_ns from the root down to each directory that the search has reached.
+	exposureTimes map[uint64]int64
 }
 
 // trashDirectory is a live or removed directory that the caller can reach from the top of a search.
@@ -52,9 +57,60 @@ type trashDirectory struct {
 	isListable bool
 }
 
-func (volume *Volume) startTrashSearch(ctx context.Context, caller *pb.Credentials) (*trashSearch, error) {
+// startTrashSearch starts a search at or below trashPath.
+func (volume *Volume) startTrashSearch(ctx context.Context, caller *pb.Credentials, trashPath TrashPath) (*trashSearch, error) {
 	index, err := volume.loadTrashIndex(ctx)
-	return &trashSearch{index, volume.getEffectiveCaller(caller)}, err
+	search := &trashSearch{index, volume.getEffectiveCaller(caller), map[uint64]int64{}}
+	if err != nil || search.maySearchAnyDirectory() {
+		return search, err
+	}
+	grants, err := search.inspectDirectories(ctx, slices.DeleteFunc(slices.Clone(trashPath.Directories), fragment.IsSealed), pb.Descent_DESCENT_NONE)
+	var latestTimeNs int64
+	for _, id := range trashPath.Directories {
+		position := slices.IndexFunc(grants, func(grant *pb.Grant) bool { return grant.Inode.Id == id })
+		if position < 0 {
+			break // It is unreachable, so the times from here on are unknown.
+		}
+		latestTimeNs = max(latestTimeNs, grants[position].Inode.ExposureTimeNs)
+		search.exposureTimes[id] = latestTimeNs
+	}
+	return search, err
+}
+
+func (search *trashSearch) maySearchAnyDirectory() bool {
+	return permission.HasCapability(search.caller, unix.CAP_DAC_READ_SEARCH) || permission.HasCapability(search.caller, unix.CAP_DAC_OVERRIDE)
+}
+
+// getExposureTime returns the element of exposureTimes for directory, or math.MaxInt64 if that is unknown.
+func (search *trashSearch) getExposureTime(directory uint64) int64 {
+	if timeNs, isKnown := search.exposureTimes[directory]; isKnown {
+		return timeNs
+	}
+	return math.MaxInt64
+}
+
+// inheritExposureTime adds directory, which is or was in parent, to exposureTimes.
+func (search *trashSearch) inheritExposureTime(directory *pb.Inode, parent uint64) {
+	search.exposureTimes[directory.Id] = max(search.getExposureTime(parent), directory.ExposureTimeNs)
+}
+
+// listEntries is trashIndex.listEntries that adds the directories among the entries to exposureTimes.
+func (search *trashSearch) listEntries(ctx context.Context, directories []uint64, name string) ([]*pb.TrashEntry, error) {
+	entries, err := search.trashIndex.listEntries(ctx, directories, name)
+	for _, entry := range entries {
+		if fragment.IsDirectory(entry.Inode.Id) {
+			search.inheritExposureTime(entry.Inode, entry.Link.Directory)
+		}
+	}
+	return entries, err
+}
+
+// mayBeExposed reports whether the caller may reach entry only because of a later change of a directory above it.
+// The users who have owned or removed it are exempt.
+func (search *trashSearch) mayBeExposed(entry *pb.TrashEntry) bool {
+	uid := search.caller.GetUid()
+	isExempt := uid == entry.Inode.Uid || uid == entry.Uid || search.maySearchAnyDirectory()
+	return !isExempt && entry.TimeNs <= search.getExposureTime(entry.Link.Directory)
 }
 
 // isGranted admits the owner whatever the mode, since it could have changed that.
@@ -73,7 +129,7 @@ func (search *trashSearch) couldRead(entry *pb.TrashEntry) bool {
 	if fragment.IsDirectory(entry.Inode.Id) {
 		access |= permission.Search
 	}
-	return search.couldSearch(entry) && search.isGranted(entry.Inode, access)
+	return search.couldSearch(entry) && search.isGranted(entry.Inode, access) && !search.mayBeExposed(entry)
 }
 
 // findEntries returns the entries that have had trashPath, oldest first. Some may be in removed directories that had the path of an ancestor.
@@ -121,6 +177,7 @@ func (search *trashSearch) listLiveDirectories(ctx context.Context, top uint64) 
 	for pending := []uint64{top}; len(pending) > 0; pending = pending[1:] {
 		if parent, isReached := directories[pending[0]]; isReached {
 			for _, child := range children[pending[0]] {
+				search.inheritExposureTime(child, pending[0])
 				search.enterDirectory(directories, parent, child.Links[0].Name, child)
 				pending = append(pending, child.Id)
 			}
@@ -156,7 +213,7 @@ func (search *trashSearch) listItems(ctx context.Context, directories map[uint64
 // ListTrash returns the entries below directory that caller could have read, also those below removed directories with that path.
 // exists is false if neither a live nor a removed directory has had the path.
 func (volume *Volume) ListTrash(ctx context.Context, caller *pb.Credentials, directory TrashPath) (listing TrashListing, exists bool, err error) {
-	search, err := volume.startTrashSearch(ctx, caller)
+	search, err := volume.startTrashSearch(ctx, caller, directory)
 	if err != nil {
 		return listing, false, err
 	}

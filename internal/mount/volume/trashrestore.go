@@ -61,6 +61,8 @@ type trashRestorer struct {
 	minTimeNs int64
 	// children has the newest removal of each name, by directory.
 	children map[uint64]map[string]*pb.TrashEntry
+	// predecessors has the directories that had the name of a removed directory before it. Their entries count as its own.
+	predecessors map[uint64][]uint64
 
 	// resultMutex guards result and files.
 	resultMutex sync.Mutex
@@ -78,18 +80,20 @@ type restoredName struct {
 	mayExist bool
 	// The restore sets created or, if it has found a directory with the name of a directory, merged.
 	created, merged uint64
+	// template has the attributes of created.
+	template *pb.Inode
 }
 
 // RestoreTrash brings back a trash entry that caller could have read, and for a directory its tree. It replaces nothing.
 // Each file appears whole. After a failure, the names that exist already stay.
 func (volume *Volume) RestoreTrash(ctx context.Context, caller *pb.Credentials, request TrashRestore) (TrashRestoreResult, error) {
-	search, err := volume.startTrashSearch(ctx, caller)
+	search, err := volume.startTrashSearch(ctx, caller, request.Source)
 	if err != nil {
 		return TrashRestoreResult{}, err
 	}
 	restorer := &trashRestorer{
 		trashSearch: search, request: request, minTimeNs: clock.GetWallTime().Add(-request.Since).UnixNano(),
-		children: map[uint64]map[string]*pb.TrashEntry{}, files: map[[2]uint64]func() (uint64, error){},
+		children: map[uint64]map[string]*pb.TrashEntry{}, predecessors: map[uint64][]uint64{}, files: map[[2]uint64]func() (uint64, error){},
 	}
 	var names, laterNames []*restoredName
 	if request.Target.Directory == 0 {
@@ -135,13 +139,14 @@ func (restorer *trashRestorer) planEntry(ctx context.Context) ([]*restoredName, 
 	}
 	restorer.remover, restorer.result.EntryID = entry.Remover, FormatTrashID(entry)
 	if fragment.IsDirectory(entry.Inode.Id) {
+		restorer.selectPredecessors(entries)
 		err = restorer.loadChildren(ctx, []uint64{entry.Inode.Id})
 	}
 	return []*restoredName{{entry: entry, Name: request.Target, path: request.Target.Name}}, err
 }
 
 // planMissingNames selects the entries of the live directories from request.Source on, and loads their trees. laterNames
-// has those of the directory that last had that path before, which are older.
+// has those of the directories that had that path before, which are older.
 func (restorer *trashRestorer) planMissingNames(ctx context.Context) (names, laterNames []*restoredName, err error) {
 	source := restorer.request.Source
 	top := source.Directories[len(source.Names)]
@@ -155,8 +160,12 @@ func (restorer *trashRestorer) planMissingNames(ctx context.Context) (names, lat
 		return nil, nil, err
 	}
 	loaded, earlierTop := slices.Collect(maps.Keys(directories)), uint64(0)
-	if count := len(earlier); count > 0 && fragment.IsDirectory(earlier[count-1].Inode.Id) && restorer.couldRead(earlier[count-1]) {
-		earlierTop = earlier[count-1].Inode.Id
+	earlier = slices.DeleteFunc(earlier, func(entry *pb.TrashEntry) bool {
+		return !fragment.IsDirectory(entry.Inode.Id) || !restorer.couldRead(entry)
+	})
+	if len(earlier) > 0 {
+		restorer.selectPredecessors(earlier)
+		earlierTop = earlier[len(earlier)-1].Inode.Id
 		loaded = append(loaded, earlierTop)
 	}
 	if err := restorer.loadChildren(ctx, loaded); err != nil {
@@ -174,30 +183,53 @@ func (restorer *trashRestorer) planMissingNames(ctx context.Context) (names, lat
 // loadChildren sets children for directories and for the selected directories below them.
 func (restorer *trashRestorer) loadChildren(ctx context.Context, directories []uint64) error {
 	for len(directories) > 0 {
-		entries, err := restorer.listEntries(ctx, directories, "")
+		successors := map[uint64]uint64{}
+		for _, id := range directories {
+			restorer.children[id], successors[id] = map[string]*pb.TrashEntry{}, id
+			for _, predecessor := range restorer.predecessors[id] {
+				successors[predecessor] = id
+			}
+		}
+		entries, err := restorer.listEntries(ctx, slices.Collect(maps.Keys(successors)), "")
 		if err != nil {
 			return err
 		}
-		for _, id := range directories {
-			restorer.children[id] = map[string]*pb.TrashEntry{}
-		}
+		removals := map[Name][]*pb.TrashEntry{}
 		for _, entry := range entries {
 			if entry.Reason == pb.TrashReason_TRASH_REASON_REMOVED {
-				restorer.children[entry.Link.Directory][string(entry.Link.Name)] = entry
+				name := Name{successors[entry.Link.Directory], string(entry.Link.Name)}
+				restorer.children[name.Directory][name.Name], removals[name] = entry, append(removals[name], entry)
 			}
 		}
 		var next []uint64
 		for _, id := range directories {
-			next = append(next, restorer.selectChildren(restorer.children[id])...)
+			for _, name := range restorer.selectChildren(restorer.children[id]) {
+				restorer.selectPredecessors(removals[Name{id, name}])
+				next = append(next, restorer.children[id][name].Inode.Id)
+			}
 		}
 		directories = next
 	}
 	return nil
 }
 
-// selectChildren deletes the entries that stay in the trash from children, and returns the directories among the others. What
+// selectPredecessors sets predecessors for the last of entries, a directory, to the others that request.Since selects. entries has one path, oldest first.
+func (restorer *trashRestorer) selectPredecessors(entries []*pb.TrashEntry) {
+	newest := entries[len(entries)-1].Inode.Id
+	for _, entry := range entries[:len(entries)-1] {
+		switch {
+		case restorer.request.Since == 0 || entry.TimeNs < restorer.minTimeNs || !fragment.IsDirectory(entry.Inode.Id):
+		case restorer.couldRead(entry):
+			restorer.predecessors[newest] = append(restorer.predecessors[newest], entry.Inode.Id)
+		default:
+			restorer.result.ForbiddenCount++
+		}
+	}
+}
+
+// selectChildren deletes the entries that stay in the trash from children, and returns the names of the directories among the others. What
 // another process has removed was no part of the tree: an old lock file or journal would do harm.
-func (restorer *trashRestorer) selectChildren(children map[string]*pb.TrashEntry) (directories []uint64) {
+func (restorer *trashRestorer) selectChildren(children map[string]*pb.TrashEntry) (directoryNames []string) {
 	for name, entry := range children {
 		isSelected := entry.Remover == restorer.remover
 		if restorer.request.Since != 0 {
@@ -211,10 +243,10 @@ func (restorer *trashRestorer) selectChildren(children map[string]*pb.TrashEntry
 			restorer.result.ForbiddenCount++
 			delete(children, name)
 		case fragment.IsDirectory(entry.Inode.Id):
-			directories = append(directories, entry.Inode.Id)
+			directoryNames = append(directoryNames, name)
 		}
 	}
-	return directories
+	return directoryNames
 }
 
 // listChildren returns the selected entries of the directory source, for the directory target.
@@ -238,12 +270,12 @@ func (restorer *trashRestorer) restoreLevels(ctx context.Context, names []*resto
 			children = append(children, restorer.listChildren(name.entry.Inode.Id, directory, name.path, name.merged != 0)...)
 		}
 	}
-	directories := slices.DeleteFunc(names, func(name *restoredName) bool { return !fragment.IsDirectory(name.created) })
+	directories := slices.DeleteFunc(names, func(name *restoredName) bool { return !fragment.IsDirectory(name.created) || name.template == nil })
 	if err == nil {
 		err = restorer.restoreLevels(ctx, children)
 	}
 	finishErr := visitRestoredNames(context.WithoutCancel(ctx), directories, func(ctx context.Context, name *restoredName) error {
-		return restorer.restoreAttributes(ctx, name.created, restorer.makeTemplate(name.entry.Inode))
+		return restorer.restoreAttributes(ctx, name.created, name.template)
 	})
 	return cmp.Or(err, finishErr)
 }
@@ -311,30 +343,45 @@ func (restorer *trashRestorer) createOrLink(ctx context.Context, name *restoredN
 	return first, err
 }
 
-// makeTemplate returns the attributes that the caller could give a copy of inode, as "cp -p" does.
-func (restorer *trashRestorer) makeTemplate(inode *pb.Inode) *pb.Inode {
+// makeTemplate returns the attributes that the caller could give a copy of inode in directory, as "cp -p" does.
+func (restorer *trashRestorer) makeTemplate(ctx context.Context, inode *pb.Inode, directory uint64) (*pb.Inode, error) {
 	caller, template := restorer.caller, inode.CloneVT()
 	if !permission.HasCapability(caller, unix.CAP_CHOWN) {
 		if template.Uid = caller.Uid; !permission.IsMember(caller, template.Gid) {
-			template.Gid = caller.Gid
+			parent, err := restorer.writer.GetAttributes(ctx, directory)
+			if err != nil {
+				return nil, err
+			}
+			if template.Gid = caller.Gid; parent.Mode&syscall.S_ISGID != 0 {
+				template.Gid = parent.GID
+			}
 		}
 	}
 	hasSameOwners := template.Uid == inode.Uid && template.Gid == inode.Gid
-	if !hasSameOwners && !fragment.IsDirectory(inode.Id) {
+	switch {
+	case fragment.IsDirectory(inode.Id):
+	case !hasSameOwners:
 		template.Mode &^= syscall.S_ISUID | syscall.S_ISGID
+	case !permission.MaySetGID(caller, template.Uid, template.Gid): // The group comes from directory.
+		template.Mode &^= syscall.S_ISGID
 	}
 	if !permission.HasCapability(caller, unix.CAP_SYS_ADMIN) {
 		template.Xattrs = slices.DeleteFunc(template.Xattrs, func(xattr *pb.Xattr) bool {
 			return strings.HasPrefix(string(xattr.Name), "security.") || strings.HasPrefix(string(xattr.Name), "trusted.")
 		})
 	}
-	return template
+	return template, nil
 }
 
 // createFragment gives a file with extents its name last, so that nobody sees it without them.
 func (restorer *trashRestorer) createFragment(ctx context.Context, name *restoredName) (uint64, error) {
 	entry, writer, caller := name.entry, restorer.writer, restorer.caller
-	template, fileType := restorer.makeTemplate(entry.Inode), entry.Inode.Mode&syscall.S_IFMT
+	template, err := restorer.makeTemplate(ctx, entry.Inode, name.Directory)
+	if err != nil {
+		return 0, err
+	}
+	name.template = template
+	fileType := entry.Inode.Mode & syscall.S_IFMT
 	if (fileType == syscall.S_IFCHR || fileType == syscall.S_IFBLK) && !permission.HasCapability(caller, unix.CAP_MKNOD) {
 		return 0, syscall.EPERM
 	}
@@ -386,7 +433,11 @@ func (restorer *trashRestorer) readContent(ctx context.Context, entry *pb.TrashE
 }
 
 func (restorer *trashRestorer) restoreAttributes(ctx context.Context, id uint64, template *pb.Inode) error {
-	change := &pb.SetAttributes{Mode: &template.Mode, AtimeNs: &template.AtimeNs, MtimeNs: &template.MtimeNs}
+	change := &pb.SetAttributes{AtimeNs: &template.AtimeNs, MtimeNs: &template.MtimeNs}
+	// Only such a directory was created with another mode. A chmod from outside its group clears the set-group-ID bit.
+	if fragment.IsDirectory(id) && template.Mode&syscall.S_IRWXU != syscall.S_IRWXU {
+		change.Mode = &template.Mode
+	}
 	_, err := restorer.writer.sendMutation(ctx, newUpdate(restorer.caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_SetAttributes{SetAttributes: change}}))
 	return err
 }

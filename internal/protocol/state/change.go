@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -109,11 +110,12 @@ func (edit *change) applyOperations(operations []*pb.Operation) error {
 		if !edit.isPrepared && operation.RequiredVersion != 0 && operation.RequiredVersion != inode.baseVersion {
 			return errConflict
 		}
-		dataVersion := inode.DataVersion
+		dataVersion, permissions := inode.DataVersion, permission.GetAttributes(inode.Inode)
 		edit.copyToTrash(inode.Inode, operation)
 		if err := edit.applyOperation(inode, operation); err != nil {
 			return err
 		}
+		edit.recordExposure(inode.Inode, permissions, operation)
 		if inode.DataVersion != dataVersion && inode.Id != edit.created {
 			clearSquashedPrivileges(edit.origin.GetCredentials(), inode.Inode)
 		}

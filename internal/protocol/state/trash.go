@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -39,6 +40,21 @@ func (edit *change) copyToTrash(inode *pb.Inode, operation *pb.Operation) {
 	}
 }
 
+// recordExposure follows operation on inode, which had the permissions before. An entry has no record of the directories above its own, so
+// their present permissions and parents decide who may read it. That is valid only for the entries after their Inode.exposure_time_ns.
+func (edit *change) recordExposure(inode *pb.Inode, before permission.Attributes, operation *pb.Operation) {
+	if !fragment.IsDirectory(inode.Id) || inode.Id == edit.created {
+		return
+	}
+	const readAndSearchBits = 0o555
+	after, change := permission.GetAttributes(inode), operation.GetChangeLink()
+	mayAdmitMoreUsers := after.Mode&^before.Mode&readAndSearchBits != 0 || after.UID != before.UID || after.GID != before.GID || after.ACL != before.ACL
+	changesParent := change.GetRemoved() != nil && change.Added != nil && change.Added.Directory != change.Removed.Directory
+	if changesParent || mayAdmitMoreUsers && !before.IsGrantedToEveryone(permission.Read|permission.Search) {
+		inode.ExposureTimeNs = max(inode.ExposureTimeNs, edit.timeNs)
+	}
+}
+
 func truncatesToZero(operation *pb.Operation) bool {
 	attributes := operation.GetSetAttributes()
 	setsZeroSize := attributes != nil && attributes.Size != nil && *attributes.Size == 0
@@ -52,7 +68,7 @@ func copyAttributes(inode *pb.Inode) *pb.Inode {
 	}
 	return (&pb.Inode{
 		Id: inode.Id, DataVersion: inode.DataVersion, Mode: inode.Mode, Uid: inode.Uid, Gid: inode.Gid, Rdev: inode.Rdev, Size: inode.Size,
-		AtimeNs: inode.AtimeNs, MtimeNs: inode.MtimeNs, Xattrs: inode.Xattrs, InlineLength: inode.InlineLength,
+		AtimeNs: inode.AtimeNs, MtimeNs: inode.MtimeNs, Xattrs: inode.Xattrs, InlineLength: inode.InlineLength, ExposureTimeNs: inode.ExposureTimeNs,
 	}).CloneVT()
 }
 
@@ -70,9 +86,14 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 		content.InlineContent = state.GetContent(inode.Id)
 	}
 	extents := fragment.ListReplicatedExtents(content.Slices)
+	// Of the names of a file, the last that is removed or the first that is truncated accounts for its extents.
+	isSharedByName := len(inode.Links) > 1 && (reason != pb.TrashReason_TRASH_REASON_TRUNCATED || link != inode.Links[0])
 	for _, extent := range extents {
 		if extent.Site == state.site {
 			entry.ExtentBytes += uint64(extent.Length)
+			if isSharedByName || state.isSharedExtent(extent, inode.Id) {
+				entry.SharedBytes += uint64(extent.Length)
+			}
 		} else if !extent.IsLost {
 			entry.ForeignSites |= 1 << extent.Site
 		}
@@ -89,6 +110,11 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 		}
 		state.indexTrashEntry(entry, extents, true)
 	})
+}
+
+// isSharedExtent reports whether extent, which has a claim_file, was stored for another fragment than file or has a reference of one.
+func (view View) isSharedExtent(extent *pb.Extent, file uint64) bool {
+	return extent.ClaimFile != file || slices.ContainsFunc(view.ListExtentReferences(extent), func(reference *pb.Reference) bool { return reference.Holder != file })
 }
 
 func (view View) getOwnedOrPinned(directory uint64) *pb.Inode {
@@ -121,12 +147,12 @@ func (state *machine) indexTrashEntry(entry *pb.TrashEntry, extents []*pb.Extent
 	if entry.ForeignSites != 0 {
 		state.setFlag(makeKey(tableForeignTrash, number), isPresent)
 	}
-	switch {
-	case entry.ExtentBytes == 0:
+	switch byteCount := entry.ExtentBytes - entry.SharedBytes; {
+	case byteCount == 0:
 	case isPresent:
-		state.setCounter(counterTrashBytes, 0, state.GetTrashBytes()+entry.ExtentBytes)
+		state.setCounter(counterTrashBytes, 0, state.GetTrashBytes()+byteCount)
 	default:
-		state.setCounter(counterTrashBytes, 0, state.GetTrashBytes()-entry.ExtentBytes)
+		state.setCounter(counterTrashBytes, 0, state.GetTrashBytes()-byteCount)
 	}
 }
 
@@ -169,7 +195,7 @@ func (view View) GetTrashContent(number uint64) *pb.TrashContent {
 // GetLastTrashNumber returns the number of the latest entry that was added, or 0.
 func (view View) GetLastTrashNumber() uint64 { return view.getCounter(counterLastTrashEntry, 0) }
 
-// GetTrashBytes sums TrashEntry.extent_bytes.
+// GetTrashBytes sums TrashEntry.extent_bytes without TrashEntry.shared_bytes, which a discard may not free.
 func (view View) GetTrashBytes() uint64 { return view.getCounter(counterTrashBytes, 0) }
 
 // ListTrashEntries returns up to limit entries whose numbers are above after, oldest first.

@@ -143,9 +143,11 @@ type Inode struct {
 	// is_linkable marks a file that was created without a name, and may get its first.
 	IsLinkable bool `protobuf:"varint,251,opt,name=is_linkable,json=isLinkable,proto3" json:"is_linkable,omitempty"`
 	// quota limits the tree below a directory. Path pins cover it.
-	Quota         *Quota `protobuf:"bytes,280,opt,name=quota,proto3" json:"quota,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Quota *Quota `protobuf:"bytes,280,opt,name=quota,proto3" json:"quota,omitempty"`
+	// exposure_time_ns is that of the latest change of this directory that may have let more users list or search it, or 0.
+	ExposureTimeNs int64 `protobuf:"fixed64,255,opt,name=exposure_time_ns,json=exposureTimeNs,proto3" json:"exposure_time_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Inode) Reset() {
@@ -449,6 +451,13 @@ func (x *Inode) GetQuota() *Quota {
 		return x.Quota
 	}
 	return nil
+}
+
+func (x *Inode) GetExposureTimeNs() int64 {
+	if x != nil {
+		return x.ExposureTimeNs
+	}
+	return 0
 }
 
 // TrashKey identifies a TrashEntry within a shard number. A site's numbers start at 1, and increase with each entry.
@@ -3679,7 +3688,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\xb9\n" +
+	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\xe4\n" +
 	"\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -3726,7 +3735,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\rforeign_trash\x18\xfa\x01 \x03(\v2\x10.roamfs.TrashKeyR\fforeignTrash\x12 \n" +
 	"\vis_linkable\x18\xfb\x01 \x01(\bR\n" +
 	"isLinkable\x12$\n" +
-	"\x05quota\x18\x98\x02 \x01(\v2\r.roamfs.QuotaR\x05quota\"6\n" +
+	"\x05quota\x18\x98\x02 \x01(\v2\r.roamfs.QuotaR\x05quota\x12)\n" +
+	"\x10exposure_time_ns\x18\xff\x01 \x01(\x10R\x0eexposureTimeNs\"6\n" +
 	"\bTrashKey\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\x95\x04\n" +

@@ -58,6 +58,7 @@ func (m *Inode) CloneVT() *Inode {
 	r.IsLockDelegationRevoked = m.IsLockDelegationRevoked
 	r.IsLinkable = m.IsLinkable
 	r.Quota = m.Quota.CloneVT()
+	r.ExposureTimeNs = m.ExposureTimeNs
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*ParentLink, len(rhs))
 		for k, v := range rhs {
@@ -1306,6 +1307,14 @@ func (m *Inode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.ExposureTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExposureTimeNs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xf9
 	}
 	if m.IsLinkable {
 		i--
@@ -4931,6 +4940,9 @@ func (m *Inode) SizeVT() (n int) {
 	if m.IsLinkable {
 		n += 3
 	}
+	if m.ExposureTimeNs != 0 {
+		n += 10
+	}
 	if m.Quota != nil {
 		l = m.Quota.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7159,6 +7171,16 @@ func (m *Inode) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLinkable = bool(v != 0)
+		case 255:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExposureTimeNs", wireType)
+			}
+			m.ExposureTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExposureTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 280:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Quota", wireType)
@@ -14613,6 +14635,16 @@ func (m *Inode) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLinkable = bool(v != 0)
+		case 255:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExposureTimeNs", wireType)
+			}
+			m.ExposureTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExposureTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 280:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Quota", wireType)

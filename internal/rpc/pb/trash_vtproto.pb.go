@@ -36,6 +36,7 @@ func (m *TrashEntry) CloneVT() *TrashEntry {
 	r.Directory = m.Directory.CloneVT()
 	r.ExtentBytes = m.ExtentBytes
 	r.ForeignSites = m.ForeignSites
+	r.SharedBytes = m.SharedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -261,6 +262,13 @@ func (m *TrashEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SharedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedBytes))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.ForeignSites != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForeignSites))
@@ -765,6 +773,9 @@ func (m *TrashEntry) SizeVT() (n int) {
 	if m.ForeignSites != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForeignSites))
 	}
+	if m.SharedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SharedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1206,6 +1217,25 @@ func (m *TrashEntry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForeignSites |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 255:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedBytes", wireType)
+			}
+			m.SharedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2335,6 +2365,25 @@ func (m *TrashEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForeignSites |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 255:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedBytes", wireType)
+			}
+			m.SharedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
