@@ -41,7 +41,7 @@ The first checker reported an early end of file in 10 of 200 runs. That was its 
 Twelve mutants are caught, most by their first 30 seeds. One had seemed caught by a violation that the unchanged code has too, so the seed of a catch must also be run without the mutant. One that keeps the padded page through an own append gave no zeros in 342 seeds without stalls, because the kernel and `Write.Finish` drop that page too, so it seemed harmless.
 It loses data or returns zeros in 2 to 4 of 2,000 seeds on each of `idle` and `busy`, where the unchanged code has no violation.
 
-The unchanged code fails seed 1524 of `appends/starved`: a late store lowers the kernel's size, and a page fault finds the end of the file early. `imposed-size-ignored` accepts that violation, but is caught by seed 77, which the unchanged code passes.
+The unchanged code fails seed 1524 of `appends/starved`: a late store lowers the kernel's size, and a page fault finds the end of the file early. `imposed-size-ignored` once accepted that violation, and so could pass without showing anything. It now needs lost bytes or zeros in `modes/starved`: 2 of 200 seeds show that, and none of 300 without the mutant.
 
 ## What has no fix
 

@@ -198,16 +198,16 @@ func TestProtectionChecksRightsAndReportsItsState(t *testing.T) {
 	waitForProtection(t, cluster, "vancouver-1", func(protection admin.Protection) bool {
 		return protection.IsLate && protection.IsOffSite && protection.Failure != ""
 	})
-	var lateCount float64
-	for _, node := range cluster.ReadStatus().Sites[0].Nodes[1:] {
-		metrics, err := node.ReadMetrics(t.Context())
-		harness.RequireNoError(t, err)
-		count, _ := metrics.SumValues("roamfs_protection_late") // Only one node has the metric.
-		lateCount += count
-	}
-	if lateCount == 0 {
-		t.Error("no node's metrics report the policy as late")
-	}
+	harness.WaitUntil(t, "the metrics report the policy as late", func() error {
+		for _, node := range cluster.ReadStatus().Sites[0].Nodes[1:] {
+			metrics, err := node.ReadMetrics(t.Context())
+			harness.RequireNoError(t, err)
+			if count, _ := metrics.SumValues("roamfs_protection_late"); count > 0 { // Only one node has the metric.
+				return nil
+			}
+		}
+		return errors.New("no node's metrics do")
+	})
 	address := startServer(t, exec.Command(program, "dashboard", snapshots), findURL)
 	expectResponse(t, "GET", address+"status.json", http.StatusOK, `"late":true`)
 }

@@ -285,10 +285,10 @@ func TestStalledConnectionIsKeptWhileAnotherHearsFromTheNode(t *testing.T) {
 		_, err := stalled.Call(t.Context(), serviceEcho)
 		result <- err
 	}()
-	for range 60 {
+	for start := time.Now(); time.Since(start) < 3*time.Second; {
 		_, err := other.Call(t.Context(), serviceEcho)
 		p.requireNoError(err)
-		time.Sleep(50 * time.Millisecond)
+		time.Sleep(10 * time.Millisecond)
 	}
 	stalledLink.AToB.SetDown(false)
 	p.requireNoError(<-result)
