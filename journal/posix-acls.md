@@ -69,6 +69,10 @@ In the source of 6.12, the first invalidation overwrites that mark. On 7.3 nothi
 | Look the real root up below a synthetic one, and bind it to the mount point | Not built. It would remove the requests for the root, but needs root, and changes how a mount is attached, replaced and found: its root in `/proc/self/mountinfo` is then no longer `/`. |
 | Let the threads that fetch attributes ahead fetch the ACL too | Not built. It would hide most of the remaining 7%, but none of the requests for the root. |
 
+Two counts of `test/testdata/counts.toml` rose. A trace of `chmod -R` on 111 inodes shows one more GETATTR for each file, 102 instead of 1.
+`cp -a` of small files has 159 to 172 log entries instead of 123 to 126, and took 331 to 382 ms instead of 299 to 329 (three runs each, on shared cores).
+It now sets an ACL and shares extents; which of the two adds the entries was not traced.
+
 A create takes the default ACL, like the set-group-ID bit, when its leader plans it. One that is concurrent with a change of that ACL can inherit the old one and appear after the change.
 
 ## Checks
