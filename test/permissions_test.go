@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/test/harness"
@@ -162,6 +163,31 @@ func TestOpenFollowsTheModeDuringAppends(t *testing.T) {
 	_, err := unix.Getxattr(first.getPath("program"), "security.capability", nil)
 	harness.RequireNoError(t, err)
 	expectOutput(t, first.newShellCommand(0, nil, "stat -c mode=%a program"), true, "mode=4644")
+}
+
+// The second mount withholds the reply to each access until its kernel's timeout ends, and answers the stats at once.
+func TestAccessFollowsTheModeBesideStats(t *testing.T) {
+	first, second := startTwoMounts(t)
+	harness.RequireNoError(t, os.WriteFile(first.getPath("file"), nil, 0o700))
+	checkAccess := func() error {
+		return runAsUser(firstUID, func() error { return unix.Access(second.getPath("file"), unix.R_OK) })
+	}
+	for index := range 4 {
+		mode := []os.FileMode{0o705, 0o700}[index%2]
+		time.Sleep(600 * time.Millisecond) // The kernel gets no timeout for a file that has just changed.
+		_, _ = checkAccess(), checkAccess()
+		harness.RequireNoError(t, os.Chmod(first.getPath("file"), mode))
+		var reader errgroup.Group
+		reader.Go(func() error {
+			time.Sleep(50 * time.Millisecond)
+			_, err := os.Stat(second.getPath("file"))
+			return err
+		})
+		if err := checkAccess(); (err == nil) != (mode == 0o705) {
+			t.Errorf("access after chmod %o returned %v", mode, err)
+		}
+		harness.RequireNoError(t, reader.Wait())
+	}
 }
 
 func TestLinkFindsFileWhoseOtherLinkWasRemoved(t *testing.T) {

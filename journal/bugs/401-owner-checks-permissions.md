@@ -34,3 +34,7 @@ walk cached names unchecked, so no name in a private directory could have a time
 
 **Tests:** `TestOwnerChecksAttributeChanges`, `TestOwnerChecksNameChanges`, `TestClientMakesTheChecksOfAKernel`,
 `TestFormerOwnerLosesItsRightsAtOnce`, `TestOwnerAcceptsTheGroupsAndCapabilitiesOfAThread`.
+
+**A `stat` beside a withheld permission check.** After another mount's `chmod`, a permission check waits for the end of the kernel's timeout, while a `stat` is answered at once with a reply that the kernel ignores. The
+notification for that raises the inode's `attr_version`, so the kernel ignored the withheld reply too, and `open` and `access` used the old mode. Withholding the `stat` as well would delay listings. Instead the
+checks that follow such a skip make the kernel store the permissions first, as those of an open file do (`TestAccessFollowsTheModeBesideStats`). That lasts for 2 s after the timeout, so a check that the mount answers even later can still use the old mode.

@@ -24,6 +24,8 @@ type sentAttributes struct {
 	unlink           *pendingUnlink
 	// skipped, unless it is zero, was in a later reply that the kernel ignored, or stored because it had just evicted the inode.
 	skipped permissions
+	// Until skipAffectsUntil, the kernel may ignore a reply with new permissions because a skip has overtaken its request.
+	skipAffectsUntil instant
 	// isUnconfirmed states that permissions has changed, and the kernel may have ignored each reply with it.
 	isUnconfirmed bool
 	// The kernel may still be applying a change of those until these times.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
@@ -12,6 +13,9 @@ import (
 
 // The kernel must not store new permissions before the timeout of the old ones has ended (GetChangeDelay).
 // A request whose result does not depend on that is answered at once, with a reply that the kernel ignores.
+
+// maxWithheldReplyLag is the time after the end of GetChangeDelay within which the withheld requests are expected to be answered.
+const maxWithheldReplyLag = 2 * time.Second
 
 // Requester is the thread that waits for a LOOKUP or a GETATTR.
 type Requester struct {
@@ -50,6 +54,7 @@ func (old permissions) isEquivalent(current permissions, requester Requester) bo
 }
 
 // skipPermissions makes the kernel ignore the reply with attributes, and reports true, if requester does not need it stored.
+// The kernel then also ignores the replies that are still withheld, which MayIgnorePermissions reports.
 // New owners are always stored, because chmod and a removal from a sticky directory use them without a GETATTR.
 func (cache *Cache) skipPermissions(attributes *volume.Attributes, use SizeUse, requester Requester) bool {
 	nodeIDs, current := cache.listNodeIDs(attributes.ID), getPermissions(attributes)
@@ -64,6 +69,9 @@ func (cache *Cache) skipPermissions(attributes *volume.Attributes, use SizeUse, 
 			getContentSerial(attributes).size <= sent.content.size && (sent.skipped == permissions{} || sent.skipped == current)
 		if isEquivalent = sent.permissions.isEquivalent(current, requester); maySkip {
 			sent.skipped = current
+			if sent.permissions != current {
+				sent.skipAffectsUntil = max(sent.recalledExpiry, getNow()).addDuration(maxWithheldReplyLag)
+			}
 		}
 	})
 	// A permission check after a LOOKUP sends its own GETATTR.
@@ -93,7 +101,7 @@ func (cache *Cache) MayIgnorePermissions(nodeID uint64, attributes *volume.Attri
 	cache.updateNode(nodeID, func(node *node) {
 		sent := &node.sent
 		isNew := sent.isUnconfirmed || sent.permissions != permissions{} && sent.permissions != getPermissions(attributes)
-		mayIgnore = isNew && (node.openCount > 0 || getNow() < node.mutatedUntil)
+		mayIgnore = isNew && (node.openCount > 0 || getNow() < max(node.mutatedUntil, sent.skipAffectsUntil))
 	})
 	return mayIgnore && cache.GetChangeDelay(attributes) <= 0
 }
