@@ -218,14 +218,20 @@ func TestRemovalThatACutInterruptsCanBeRepeated(t *testing.T) {
 
 // The removal of the local file shows that the batch for top has been sent, which then takes 500 ms to arrive.
 func TestInterruptedRemovalChangesNothingAfterItsExit(t *testing.T) {
+	for _, signalName := range []string{"TERM", "HUP"} {
+		t.Run(signalName, func(t *testing.T) { checkInterruptedRemoval(t, signalName) })
+	}
+}
+
+func checkInterruptedRemoval(t *testing.T, signalName string) {
 	cluster := startTreeCluster(t, 2)
 	owner, caller := cluster.GetPath("vancouver-1"), cluster.GetPath("tokyo-1")
 	requireScript(t, owner, `mkdir -p top/local top/$(seq -s / 20); touch top/remote top/local/first; "$0" move top/local --to tokyo --wait`)
 	cluster.RunSimCommand("link", "vancouver", "tokyo", "--rtt", "1s")
 	output := requireScript(t, caller+"/top/local", fmt.Sprintf(`"$0" rm -r %q & pid=$!
 		while [ -e first ]; do sleep 0.01; done; sleep 0.1
-		kill -TERM $pid; wait $pid || echo "status $?"
-		cd %q; before=$(echo top/*); sleep 2; [ "$before" = "$(echo top/*)" ] && echo unchanged || echo changed`, caller+"/top", owner))
+		kill -%s $pid; wait $pid || echo "status $?"
+		cd %q; before=$(echo top/*); sleep 2; [ "$before" = "$(echo top/*)" ] && echo unchanged || echo changed`, caller+"/top", signalName, owner))
 	if !strings.HasSuffix(output, "status 1\nunchanged\n") {
 		t.Errorf("the script printed %q, expected exit status 1 and no later change", output)
 	}

@@ -242,6 +242,27 @@ func TestAuditLogNamesEachChangeOnce(t *testing.T) {
 	}
 }
 
+func TestAuditLogHasTheFailuresOfTreeCommands(t *testing.T) {
+	fixture := newMountFixture(t)
+	fixture.startProcess()
+	expectOutput(t, fixture.newShellCommand(0, nil, `mkdir -p tree/sealed; "$0" seal tree/sealed`), true, "")
+	for path, script := range map[string]string{"/tree": `"$0" chmod -R 700 tree`, "/missing": `"$0" rm -r missing`} {
+		expectOutput(t, fixture.newShellCommand(0, nil, script), false, "")
+		harness.WaitUntil(t, "the log has the failure of "+script, func() error {
+			result, err := operator.RunJSON[struct {
+				Records []struct{ Command, Path, Error string }
+			}](t.Context(), harness.Program, "audit", fixture.mountPoint)
+			for _, record := range result.Records {
+				if record.Command == "change_tree" && record.Path == path && record.Error != "" {
+					return nil
+				}
+			}
+			return errors.Join(err, fmt.Errorf("the records are %+v", result.Records))
+		})
+	}
+	fixture.stopProcess(syscall.SIGTERM)
+}
+
 func TestAuditLogHasWholePathsOfASubdirectoryMountAfterATakeover(t *testing.T) {
 	fixture := newMountFixture(t)
 	fixture.startProcess()

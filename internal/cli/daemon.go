@@ -41,6 +41,16 @@ func ignoreBrokenPipes() {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Child processes would inherit signal.Ignore.
 }
 
+// cancelOnHangup makes SIGHUP cancel the context of command. stop must follow the cleanup, because both the shell and the kernel send the signal.
+func cancelOnHangup(command *cobra.Command) (stop func()) {
+	if signal.Ignored(syscall.SIGHUP) { // nohup ignores it.
+		return func() {}
+	}
+	ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
+	command.SetContext(ctx)
+	return stop
+}
+
 func (o *daemonOptions) newLogger(command *cobra.Command) *slog.Logger {
 	ignoreBrokenPipes()
 	options := &slog.HandlerOptions{Level: o.logLevel}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"strings"
 
@@ -40,11 +39,7 @@ works in a directory ` + sealedtree.StagingPrefix + `* in or beside PATH, which 
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			ignoreBrokenPipes()
-			if !signal.Ignored(unix.SIGHUP) { // nohup ignores it.
-				ctx, stop := signal.NotifyContext(command.Context(), unix.SIGHUP)
-				defer stop() // It follows removeStaging, because both the shell and the kernel send the signal.
-				command.SetContext(ctx)
-			}
+			defer cancelOnHangup(command)()
 			return (&restoration{command: command, overwrites: overwrites}).restorePath(arguments[0], arguments[1])
 		},
 	}

@@ -98,6 +98,7 @@ func (tree *treeCommand) changeTrees(command *cobra.Command, paths []string) (er
 	if isRecursive, _ := command.Flags().GetBool("recursive"); !isRecursive {
 		return errors.New("--recursive must be true")
 	}
+	defer cancelOnHangup(command)()
 	for _, path := range paths {
 		pathErr := runWithProgress(command, fmt.Sprintf("%q %s", path, tree.outcome), func(report func(volume.Progress)) error {
 			return tree.changeTree(command, path, report)

@@ -40,10 +40,12 @@ func (server *Server) recordCall(call *Call, user uint32, process procfs.Thread,
 	if _, isRedirect := errors.AsType[redirectError](failure); isRedirect || server.recordCommand == nil || queryMethods[message.Method] {
 		return
 	}
-	command := &pb.CommandRecord{
-		Method: message.Method, Path: []byte(cmp.Or(call.resolvedPath, path.Join("/", call.mount.root, call.path))), Parameters: message.Parameters, User: user, Process: uint32(process),
+	recordedPath := cmp.Or(call.resolvedPath, path.Join("/", call.mount.root, call.path))
+	if call.unresolvedName != "" {
+		recordedPath = path.Join(recordedPath, call.unresolvedName)
 	}
-	if failure != nil {
+	command := &pb.CommandRecord{Method: message.Method, Path: []byte(recordedPath), Parameters: message.Parameters, User: user, Process: uint32(process)}
+	if failure = cmp.Or(failure, call.partialFailure); failure != nil {
 		command.Error = []byte(failure.Error())
 		go server.recordCommand(command)
 	} else {

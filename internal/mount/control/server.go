@@ -69,6 +69,9 @@ type Call struct {
 	// resolvedID and resolvedPath are set by ResolvePath. The path starts at the root of the file system.
 	resolvedID   uint64
 	resolvedPath string
+	// unresolvedName completes the path in the audit log. partialFailure is recorded there if the handler returns no error.
+	unresolvedName string
+	partialFailure error
 	// With acceptsMissingNames, a path resolves to its last existing directory, and missingNames gets the rest of it.
 	acceptsMissingNames bool
 	missingNames        []string

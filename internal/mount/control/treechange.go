@@ -111,6 +111,7 @@ func (call *Call) resolveTop(ctx context.Context, requested treeChangeRequest) (
 }
 
 func (methods *placement) changeTree(ctx context.Context, call *Call, requested treeChangeRequest) (result TreeChangeResult, err error) {
+	call.unresolvedName = string(requested.Name)
 	change, err := call.convertChange(requested)
 	if err != nil {
 		return result, err
@@ -119,13 +120,15 @@ func (methods *placement) changeTree(ctx context.Context, call *Call, requested 
 	if err != nil {
 		return result, err
 	}
-	call.resolvedID, call.resolvedPath = top, path
+	call.resolvedID, call.resolvedPath, call.unresolvedName = top, path, ""
 	// The caller sees another file system there, and the command would change the entries that it covers.
 	if err := call.mount.checkNoNestedMountPoint(path); err != nil {
 		return result, err
 	}
 	changed, err := methods.volume.ChangeTree(ctx, top, name, change)
-	result.FailureCount = changed.FailureCount
+	if result.FailureCount = changed.FailureCount; result.FailureCount > 0 {
+		call.partialFailure = fmt.Errorf("the change has failed for %d of the entries", result.FailureCount)
+	}
 	for _, failure := range changed.Failures {
 		cause := volume.NameFragments(failure.Err, nil, filepath.Join(path, failure.Path)).Error()
 		if errno := volume.GetErrno(failure.Err).Error(); !strings.HasSuffix(cause, errno) {
