@@ -67,11 +67,12 @@ func (fs *fileSystem) getAttributes(request request) error {
 		}
 		return attributes, err
 	}
+	receivedAt := clock.Now()
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (volume.Attributes, error) {
 		if use == kernelcache.SizeFromKernel {
 			return fetch()
 		}
-		return fs.fetchRefreshed(request, fetch)
+		return fs.fetchRefreshed(request, receivedAt, fetch)
 	}, use, request.getRequester())
 	if err != nil {
 		return err

@@ -61,7 +61,7 @@ func (refresher *permissionRefresher) isOwnRequest(request request) bool {
 
 // fetchRefreshed is fetch for a GETATTR that may be a permission check, which also precedes each step to "..". It first
 // makes the kernel store new permissions, and move a directory that has a new name.
-func (fs *fileSystem) fetchRefreshed(request request, fetch func() (volume.Attributes, error)) (volume.Attributes, error) {
+func (fs *fileSystem) fetchRefreshed(request request, receivedAt clock.Instant, fetch func() (volume.Attributes, error)) (volume.Attributes, error) {
 	fs.waitForRelocation(request, request.NodeId)
 	attributes, err := fetch()
 	if err != nil || fs.refresher.isOwnRequest(request) {
@@ -72,7 +72,7 @@ func (fs *fileSystem) fetchRefreshed(request request, fetch func() (volume.Attri
 			return attributes, err
 		}
 	}
-	if !fs.cache.MayIgnorePermissions(request.NodeId, &attributes) || request.isStat() {
+	if !fs.cache.MayIgnorePermissions(request.NodeId, &attributes, clock.Now().Sub(receivedAt)) || request.isStat() {
 		return attributes, nil
 	}
 	fs.refreshPermissions(request.NodeId, attributes)

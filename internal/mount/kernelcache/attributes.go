@@ -26,6 +26,8 @@ type sentAttributes struct {
 	skipped permissions
 	// Until skipAffectsUntil, the kernel may ignore a reply with new permissions because a skip has overtaken its request.
 	skipAffectsUntil instant
+	// repliedAt is the time of the latest reply, and formerRepliedAt that of the latest with other permissions.
+	repliedAt, formerRepliedAt instant
 	// isUnconfirmed states that permissions has changed, and the kernel may have ignored each reply with it.
 	isUnconfirmed bool
 	// The kernel may still be applying a change of those until these times.
@@ -69,9 +71,10 @@ func (sent *sentAttributes) recordReply(attributes *volume.Attributes) {
 	}
 	if sent.differsFrom(attributes) {
 		if sent.contentSettlesAt = getNow().addDuration(ReplyMargin); sent.permissions != getPermissions(attributes) {
-			sent.permissionsSettleAt, sent.isUnconfirmed = sent.contentSettlesAt, true
+			sent.permissionsSettleAt, sent.isUnconfirmed, sent.formerRepliedAt = sent.contentSettlesAt, true, sent.repliedAt
 		}
 	}
+	sent.repliedAt = getNow()
 	sent.permissions, sent.content, sent.linkCount = getPermissions(attributes), getContentSerial(attributes), attributes.LinkCount
 	if sent.repliedLinkCount = attributes.LinkCount; sent.mayBeUnlinking() { // The kernel may store this count first.
 		sent.linkCount -= min(sent.linkCount, 1)

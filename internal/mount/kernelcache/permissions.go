@@ -17,6 +17,9 @@ import (
 // maxWithheldReplyLag is the time after the end of GetChangeDelay within which the withheld requests are expected to be answered.
 const maxWithheldReplyLag = 2 * time.Second
 
+// maxStoreLag is the time within which a thread is expected to store the attributes of its reply.
+const maxStoreLag = 20 * time.Millisecond
+
 // Requester is the thread that waits for a LOOKUP or a GETATTR.
 type Requester struct {
 	Thread, UID, GID uint32
@@ -96,12 +99,18 @@ func (cache *Cache) IsSticky(nodeID uint64) (isSticky bool) {
 }
 
 // MayIgnorePermissions reports whether the kernel may lack the permissions of attributes, may store them by now, and is
-// so busy with nodeID that it may ignore a reply.
-func (cache *Cache) MayIgnorePermissions(nodeID uint64, attributes *volume.Attributes) (mayIgnore bool) {
+// so busy with nodeID that it may ignore the reply to the request that has arrived requestAge ago.
+func (cache *Cache) MayIgnorePermissions(nodeID uint64, attributes *volume.Attributes, requestAge time.Duration) (mayIgnore bool) {
 	cache.updateNode(nodeID, func(node *node) {
 		sent := &node.sent
 		isNew := sent.isUnconfirmed || sent.permissions != permissions{} && sent.permissions != getPermissions(attributes)
-		mayIgnore = isNew && (node.openCount > 0 || getNow() < max(node.mutatedUntil, sent.skipAffectsUntil))
+		formerRepliedAt := sent.formerRepliedAt
+		if sent.permissions != getPermissions(attributes) {
+			formerRepliedAt = sent.repliedAt
+		}
+		// The kernel ignores a reply if it has stored another since the request, also one with older permissions.
+		isOvertaken := getNow() < formerRepliedAt.addDuration(maxStoreLag+requestAge)
+		mayIgnore = isNew && (isOvertaken || node.openCount > 0 || getNow() < max(node.mutatedUntil, sent.skipAffectsUntil))
 	})
 	return mayIgnore && cache.GetChangeDelay(attributes) <= 0
 }

@@ -1,10 +1,14 @@
 package kernelcache
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -28,5 +32,27 @@ func TestEquivalentPermissionsGrantTheSameAccess(t *testing.T) {
 	}
 	if equivalentCount == 0 {
 		t.Error("no pair of permissions was equivalent")
+	}
+}
+
+func TestReplyWithOlderPermissionsOvertakesOnlyEarlierRequests(t *testing.T) {
+	cache := New(lockedDirectoryKernel{}, slog.Default())
+	former := volume.Attributes{ID: fragment.NewID(1, 0, 5, false), Mode: syscall.S_IFREG | 0o640, LinkCount: 1}
+	current := former
+	current.Mode |= 0o004
+	grant := cache.BeginGrant()
+	nodeID, _ := grant.AddInode(fragment.RootID, &former)
+	if cache.MayIgnorePermissions(nodeID, &former, time.Hour) {
+		t.Error("unchanged permissions need a refresh")
+	}
+	for replyCount := range 2 {
+		// The negative age stands for a request that arrives long after the reply.
+		for requestAge, expected := range map[time.Duration]bool{time.Hour: true, -time.Hour: false} {
+			if actual := cache.MayIgnorePermissions(nodeID, &current, requestAge); actual != expected {
+				t.Errorf("after %d replies with the new mode, a request of age %v gives %t, expected %t", replyCount, requestAge, actual, expected)
+			}
+		}
+		grant = cache.BeginGrant()
+		grant.AddAttributes(nodeID, &current)
 	}
 }
