@@ -41,4 +41,5 @@ checks that follow such a skip make the kernel store the permissions first, as t
 
 **An older reply that overtakes a permission check.** At a remote site, a reply with the old mode can still be on the link when `chmod` returns. The kernel stored it after a later check had sent its `GETATTR`, and so ignored
 that one's reply: 23 wrong results for 571 changes, with 40 processes 150 ms from the owner. A check now also refreshes if a reply with other permissions was sent since 20 ms before its arrival, which gave 0 for 495. Refreshing after
-every change would cost a scene load three more calls for each file after a `chmod -R`.
+every change would cost a scene load three more calls for each file after a `chmod -R`. The same load still gave 3 wrong results for 643 changes of an ACL (23 for 759 before), and 1 for 607 of a
+directory's mode (3 for 757). Their causes were not examined. `storePermissions` compares only the mode and the owners, and `refreshPermissions` gives up on a directory whose lock is held.
