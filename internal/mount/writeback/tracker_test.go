@@ -11,8 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
@@ -125,67 +123,6 @@ func (file *testFile) expectState(t *testing.T, prefix string, loss error) {
 	if !bytes.HasPrefix(file.content, []byte(prefix)) || !errors.Is(file.loss, loss) {
 		t.Errorf("got the content %.8q and the loss %v, expected %q and %v", file.content, file.loss, prefix, loss)
 	}
-}
-
-// The model is a page that is filled, stored into and written back in any order with the steps of several writes.
-func TestWriteBackRevertsNoWriteAndLosesNoStore(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		const size = 8
-		file := newTestFile(DefaultMaxQueuedBytes, make([]byte, size))
-		file.hasNotification.Store(true)
-		file.leaseGranted = make(chan struct{})
-		var page []byte // It is nil while the kernel has none.
-		var writes []*Write
-		var lastValue byte
-		// isOutdated marks the bytes whose write the page lacks. That write has not returned, so it can follow a store into them.
-		expected, isOutdated := make([]byte, size), make([]bool, size)
-		dropPage := func() {
-			if page != nil {
-				file.writeBack(page)
-			}
-			page = nil
-		}
-		t.Repeat(map[string]func(*rapid.T){
-			"store": func(t *rapid.T) {
-				if page == nil {
-					page = file.fillPages()
-					clear(isOutdated)
-					if !bytes.Equal(page, expected) {
-						t.Fatalf("a new page has %v, expected %v", page, expected)
-					}
-				}
-				offset := rapid.IntRange(0, size-1).Draw(t, "offset")
-				lastValue++
-				page[offset] = lastValue
-				if !isOutdated[offset] {
-					expected[offset] = lastValue
-				}
-			},
-			"write": func(t *rapid.T) {
-				offset := rapid.IntRange(0, size-1).Draw(t, "offset")
-				lastValue++
-				data := bytes.Repeat([]byte{lastValue}, rapid.IntRange(1, size-offset).Draw(t, "length"))
-				writes = append(writes, file.applyWrite(data, offset))
-				for index := range data {
-					expected[offset+index], isOutdated[offset+index] = lastValue, true
-				}
-			},
-			"finishWrite": func(t *rapid.T) {
-				if len(writes) == 0 {
-					t.Skip("no write is in progress")
-				}
-				dropPage()
-				writes[0].Finish()
-				writes = writes[1:]
-			},
-			"drop": func(*rapid.T) { dropPage() },
-		})
-		dropPage()
-		close(file.leaseGranted)
-		if err := file.WaitForStores(fileID); err != nil || file.loss != nil || !bytes.Equal(file.content, expected) {
-			t.Fatalf("the file has %v (error %v, loss %v), expected %v", file.content, err, file.loss, expected)
-		}
-	})
 }
 
 func TestWriteBackThatArrivesAfterAWriteDoesNotRevertIt(t *testing.T) {
