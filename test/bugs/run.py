@@ -50,6 +50,11 @@ def load_reproductions(manifest: dict, known_issues: str) -> list[Reproduction]:
     return [Reproduction(bug_id, command, open_bugs.get(bug_id, {}).get(command)) for bug_id, commands in scripts.items() for command in commands]
 
 
+def select_reproductions(reproductions: list[Reproduction], patterns: list[str]) -> list[Reproduction]:
+    id_pattern = re.compile("|".join(patterns).replace("x", "."))
+    return [candidate for candidate in reproductions if id_pattern.fullmatch(candidate.bug_id) or ("open" in patterns and candidate.symptom is not None)]
+
+
 def judge_result(symptom: str | None, exit_status: int, output: str) -> Verdict:
     """A script exits with 0 if all its checks pass, with 1 if one fails, and with 2 if its set-up fails."""
     if exit_status == 0:
@@ -96,7 +101,7 @@ def run_reproduction(reproduction: Reproduction, environment: dict[str, str]) ->
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("patterns", nargs="*", help="bug IDs, in which x matches any digit; xxx runs all scripts")
+    parser.add_argument("patterns", nargs="*", default=["open"], help="bug IDs, in which x matches any digit; xxx runs all scripts, and open those of the open bugs")
     parser.add_argument("--control", action="store_true", help="leave each trigger out; every script must then pass")
     parser.add_argument("--jobs", type=int, default=max(len(os.sched_getaffinity(0)) // 4, 1), help="scripts that run at once")
     arguments = parser.parse_args()
@@ -104,9 +109,8 @@ def main() -> int:
         parser.error("the scripts need root")
     known_issues = "".join((SOURCE_DIRECTORY / page).read_text() for page in ("README.md", "docs/known-issues.md"))
     reproductions = load_reproductions(tomllib.loads((SCRIPT_DIRECTORY / "bugs.toml").read_text()), known_issues)
-    if not arguments.patterns:
-        selected = [candidate for candidate in reproductions if candidate.symptom is not None]
-    elif not (selected := [candidate for candidate in reproductions if re.fullmatch("|".join(arguments.patterns).replace("x", "."), candidate.bug_id)]):
+    selected = select_reproductions(reproductions, arguments.patterns)
+    if not selected:
         parser.error(f"no script matches {arguments.patterns}")
     if arguments.control:
         selected = [Reproduction(candidate.bug_id, f"{candidate.command} --control", None) for candidate in selected]
