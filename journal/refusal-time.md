@@ -31,6 +31,17 @@ a revocation that the cut had interrupted. The trace showed that the check ran i
 it looked at the first conflicting intent, found its coordinator reachable, and returned without looking at the pins. That coordinator was itself
 waiting for a new leader. The check now covers every conflicting intent and then the pins (`TestIntentOfReachableSiteDelaysNoRefusalForPin`).
 
+## Two late refusals in 1,500 seeds
+
+`TestFailoverInCutDelaysNoRefusal` crashes a node of every site during a cut. At 6410b04a, `-seed 200 -seeds 3000` had two refusals after the limit. In both, a request between two sites that could reach each other was lost while their gateways failed over.
+
+| Seed | Refusal | Trace |
+|---|---|---|
+| 260 | 5.018 s | Site 1 read a file of site 3, which awaited a decision of the cut-off site 2. The nodes crashed 3.76 s into the cut, just before site 3 gave up. Site 1 got the refusal only for the first repetition after the failover. |
+| 672 | 5.69 s | A prefetch had to hear from site 1 that it is not the owner. Its one copy was lost, and prefetches are repeated six times less often than other requests, so that a full link does not fill with duplicates. |
+
+Neither is fixed; bug 607 lists the first. A shorter refusal timeout would trade against refusals during a failover without a cut. Repeating a prefetch sooner while its owner is unreachable would also repeat large replies of a site that has become the owner. Neither option was built.
+
 ## A system call that first waits for a new leader
 
 `bench promises --seed 3200205 --rtt 300ms --overlap` at 101d2a8 refused a save by rename 7.40 s into a one-way cut. A node of each site had been wiped 2.9 s
