@@ -37,9 +37,8 @@ walk cached names unchecked, so no name in a private directory could have a time
 
 **A `stat` beside a withheld permission check.** After another mount's `chmod`, a permission check waits for the end of the kernel's timeout, while a `stat` is answered at once with a reply that the kernel ignores. The
 notification for that raises the inode's `attr_version`, so the kernel ignored the withheld reply too, and `open` and `access` used the old mode. Withholding the `stat` as well would delay listings. Instead the
-checks that follow such a skip make the kernel store the permissions first, as those of an open file do (`TestAccessFollowsTheModeBesideStats`). That lasts for 2 s after the timeout, so a check that the mount answers even later can still use the old mode.
+checks that follow such a skip make the kernel store the permissions first, as those of an open file do (`TestAccessFollowsTheModeBesideStats`).
 
 **An older reply that overtakes a permission check.** At a remote site, a reply with the old mode can still be on the link when `chmod` returns. The kernel stored it after a later check had sent its `GETATTR`, and so ignored
-that one's reply: 23 wrong results for 571 changes, with 40 processes 150 ms from the owner. A check now also refreshes if a reply with other permissions was sent since 20 ms before its arrival, which gave 0 for 495. Refreshing after
-every change would cost a scene load three more calls for each file after a `chmod -R`. The same load still gave 3 wrong results for 643 changes of an ACL (23 for 759 before), and 1 for 607 of a
-directory's mode (3 for 757). Their causes were not examined. `storePermissions` compares only the mode and the owners, and `refreshPermissions` gives up on a directory whose lock is held.
+that one's reply: 23 wrong results for 571 changes, with 40 processes 150 ms from the owner. A check now also refreshes if a reply with other permissions was sent since 20 ms before its arrival, which gave 0 for 495. The same load still gave 3 wrong results for 643 changes of an ACL (23 for 759 before), and 1 for 607 of a
+directory's mode (3 for 757). [Current permissions](../current-permissions.md) has their causes, and the rule that has replaced both estimates.

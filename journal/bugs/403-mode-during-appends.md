@@ -12,7 +12,7 @@ left 43 of 3,415 opens with a false `EACCES`, because the kernel refuses before 
 **Fix, for the false refusals.** The reply to a SETATTR is the only one that the kernel always stores. So the mount process makes a
 `chown(-1, -1)` on the inode, and answers that request without a change (`fusefs/refresh.go`):
 
-- A GETATTR with new permissions waits for it, if the file is open or the directory is being changed. The wait ends after 1 s, because the
+- A GETATTR with new permissions waits for it, unless [a `stat` of the mount suffices](../current-permissions.md). The wait ends after 1 s, because the
   requesting thread may itself hold the inode's lock.
 - A recall expires the inode's own names, so that `chmod` by path sends a LOOKUP. A name therefore has a timeout only while its inode has a lease. That rule was
   left out at first for its cost, until `TestCallsMatchALocalDisk` met the false `EPERM`.

@@ -67,13 +67,16 @@ func (fs *fileSystem) getAttributes(request request) error {
 		}
 		return attributes, err
 	}
-	receivedAt := clock.Now()
+	requester := request.getRequester()
+	if use == kernelcache.SizeFromReply {
+		requester.Refresh = fs.newRefresh(request)
+	}
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (volume.Attributes, error) {
 		if use == kernelcache.SizeFromKernel {
 			return fetch()
 		}
-		return fs.fetchRefreshed(request, receivedAt, fetch)
-	}, use, request.getRequester())
+		return fs.fetchRelocated(request, fetch)
+	}, use, requester)
 	if err != nil {
 		return err
 	}
@@ -91,6 +94,9 @@ func (fs *fileSystem) getAttributes(request request) error {
 	}
 	grant.SetReceiver(request.Pid)
 	output := request.replyAttributes(&grant, &attributes)
+	if use == kernelcache.SizeFromReply {
+		fs.cache.DropOtherACLs(request.NodeId)
+	}
 	if fs.hasDeferredLookup(request.id) { // Expiry does not limit the timeout of a sealed directory.
 		output.SetTimeout(0)
 	}

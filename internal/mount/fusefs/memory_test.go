@@ -15,6 +15,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -68,6 +69,7 @@ type memoryFile struct {
 	backend *memoryBackend
 	id      uint64
 	mode    uint32
+	acl     permission.ACL
 	version uint64
 	data    []byte
 }
@@ -129,7 +131,7 @@ func (backend *memoryBackend) getAttributesLocked(id uint64) volume.Attributes {
 	attributes.DataVersion = backend.namesVersion
 	if file := backend.files[id]; file != nil {
 		attributes.Mode, attributes.Size, attributes.DataVersion = syscall.S_IFREG|file.mode, uint64(len(file.data)), file.version
-		if backend.contention.IsMutating {
+		if attributes.ACL = file.acl; backend.contention.IsMutating {
 			attributes.Expiry = 0
 		}
 	}

@@ -19,12 +19,14 @@ import (
 )
 
 // The kernel refuses some calls by itself, from the mode and the owners in its inode. It ignores the attributes in a reply
-// during an append and after any change since the request, and checks a chmod with no request at all. Only the reply to a SETATTR
-// is always stored. So this process makes a chown that changes nothing. That only prevents false refusals: no check relies on it.
+// during an append and after any change since the request, and checks a chmod with no request at all. So this process calls stat
+// until the kernel has stored a reply. A file that is being written needs a chown that changes nothing, whose reply is always stored.
 
 const (
 	// refreshTimeout bounds the wait of a request for a call of this process, which may need a lock that the requester holds.
 	refreshTimeout = time.Second
+	// maxDirectoryStatCount limits the replies for a directory that the kernel may ignore before a chown replaces them.
+	maxDirectoryStatCount = 8
 	// The owners of an open inode that has no lease are polled at intervals from minPollInterval to maxPollInterval.
 	minPollInterval = time.Second
 	maxPollInterval = time.Minute
@@ -59,24 +61,28 @@ func (refresher *permissionRefresher) isOwnRequest(request request) bool {
 	return isOwn
 }
 
-// fetchRefreshed is fetch for a GETATTR that may be a permission check, which also precedes each step to "..". It first
-// makes the kernel store new permissions, and move a directory that has a new name.
-func (fs *fileSystem) fetchRefreshed(request request, receivedAt clock.Instant, fetch func() (volume.Attributes, error)) (volume.Attributes, error) {
+// fetchRelocated is fetch for a GETATTR that may be a permission check, which also precedes each step to "..". It first
+// makes the kernel move a directory that has a new name.
+func (fs *fileSystem) fetchRelocated(request request, fetch func() (volume.Attributes, error)) (volume.Attributes, error) {
 	fs.waitForRelocation(request, request.NodeId)
 	attributes, err := fetch()
-	if err != nil || fs.refresher.isOwnRequest(request) {
+	if err != nil || fs.refresher.isOwnRequest(request) || !fs.needsFollowing(request.NodeId, &attributes) {
 		return attributes, err
 	}
-	if fs.needsFollowing(request.NodeId, &attributes) {
-		if attributes, err = fs.fetchFollowed(request, attributes, fetch); err != nil {
-			return attributes, err
+	return fs.fetchFollowed(request, attributes, fetch)
+}
+
+// newRefresh returns the kernelcache.Requester.Refresh of a GETATTR.
+func (fs *fileSystem) newRefresh(request request) func(*volume.Attributes, time.Duration) bool {
+	isRefreshed := false
+	return func(attributes *volume.Attributes, changeDelay time.Duration) bool {
+		if isRefreshed || !fs.cache.NeedsRefresh(request.NodeId, attributes, changeDelay) || fs.refresher.isOwnRequest(request) || request.isStat() {
+			return false
 		}
+		isRefreshed = true
+		fs.refreshPermissions(request.NodeId, *attributes)
+		return true
 	}
-	if !fs.cache.MayIgnorePermissions(request.NodeId, &attributes, clock.Now().Sub(receivedAt)) || request.isStat() {
-		return attributes, nil
-	}
-	fs.refreshPermissions(request.NodeId, attributes)
-	return fetch()
 }
 
 // useOwnMount is Device.UseOwnRoot for calls whose requests isOwnRequest recognises.
@@ -138,21 +144,33 @@ func (fs *fileSystem) refreshPermissions(nodeID uint64, attributes volume.Attrib
 	deadline := time.Now().Add(refreshTimeout)
 	for fragment.IsDirectory(attributes.ID) && errors.Is(call.waitUnlessBlocked(time.Until(deadline)), errOwnCallBlocked) {
 		if !fs.cache.HasLocker(nodeID) {
-			return // The holder of the directory's lock is in a permission check, which may be the one that waits here.
+			return // The requester may hold a lock that the path walk needs.
 		}
 	}
 	_ = fs.waitForOwnCall(call, time.Until(deadline)) // It only prevents false refusals.
 }
 
 func (fs *fileSystem) storePermissions(mountPoint string, nodeID uint64, attributes *volume.Attributes) error {
-	descriptor, status, err := fs.openKernelPath(mountPoint, nodeID)
+	descriptor, stored, err := fs.openKernelPath(mountPoint, nodeID)
 	if err != nil {
 		return err
 	}
-	if uint32(status.Mode) != attributes.Mode || status.Uid != attributes.UID || status.Gid != attributes.GID {
-		err = os.NewSyscallError("fchownat", unix.Fchownat(descriptor, "", -1, -1, unix.AT_EMPTY_PATH))
+	defer func() { _ = unix.Close(descriptor) }() // An O_PATH descriptor has nothing to flush.
+	current := unix.Statx_t{Mode: uint16(attributes.Mode), Uid: attributes.UID, Gid: attributes.GID}
+	for statCount := 0; stored.Mode != current.Mode || stored.Uid != current.Uid || stored.Gid != current.Gid; statCount++ {
+		// A stat needs no lock, which the requester or the lookups in a directory can hold.
+		if statCount == maxDirectoryStatCount || statCount > 0 && !fragment.IsDirectory(attributes.ID) {
+			return os.NewSyscallError("fchownat", unix.Fchownat(descriptor, "", -1, -1, unix.AT_EMPTY_PATH))
+		}
+		if err := errors.Join(statDescriptor(descriptor, unix.AT_STATX_FORCE_SYNC, &current), statDescriptor(descriptor, unix.AT_STATX_DONT_SYNC, &stored)); err != nil {
+			return err
+		}
 	}
-	return errors.Join(err, unix.Close(descriptor))
+	return nil
+}
+
+func statDescriptor(descriptor, syncFlag int, status *unix.Statx_t) error {
+	return os.NewSyscallError("statx", unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|syncFlag, unix.STATX_BASIC_STATS, status))
 }
 
 // openKernelPath returns an O_PATH descriptor of nodeID, and the attributes that the kernel has for it. It must run in useOwnMount.
@@ -164,7 +182,7 @@ func (fs *fileSystem) openKernelPath(mountPoint string, nodeID uint64) (descript
 	if descriptor, err = openBelow(mountPoint, path); err != nil {
 		return 0, status, err
 	}
-	err = os.NewSyscallError("statx", unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &status))
+	err = statDescriptor(descriptor, unix.AT_STATX_DONT_SYNC, &status)
 	// The path may be outdated, and the mount point may show another file system by now.
 	major, minor := fs.device.GetNumber()
 	if isSame := status.Ino == fs.cache.GetFragmentID(nodeID) && int(status.Dev_major) == major && int(status.Dev_minor) == minor; err != nil || !isSame {

@@ -10,6 +10,7 @@ import (
 // those, and when that notification overtakes their reply. It keeps them if the attributes come with the LOOKUP of a new dentry. So:
 //   - A recall or an own mutation notifies the kernel if it may have an ACL, even if the attributes have expired.
 //   - Attributes get no timeout while the kernel may have another access ACL than theirs.
+//   - One check can cache an old ACL again while another waits for its attributes. So that reply follows a notification (DropOtherACLs).
 
 // sentACL describes the ACLs of an inode that the kernel was sent since the latest InvalidateACLs.
 type sentACL struct {
@@ -57,6 +58,15 @@ func (cache *Cache) InvalidateACLs(nodeID uint64) {
 			node.acl = sentACL{}
 		}
 	})
+}
+
+// DropOtherACLs must follow Grant.AddAttributes and precede the reply, if that may be for a permission check of nodeID.
+func (cache *Cache) DropOtherACLs(nodeID uint64) {
+	var hasOther bool
+	cache.updateNode(nodeID, func(node *node) { hasOther = node.acl.differsFrom(node.sent.permissions.acl) })
+	if hasOther {
+		cache.InvalidateACLs(nodeID)
+	}
 }
 
 // differsFrom reports whether the kernel may have another access ACL than current.

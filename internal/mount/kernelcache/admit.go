@@ -105,6 +105,9 @@ func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayB
 func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attributes, use SizeUse, requester Requester, receivedAt instant) error {
 	cache, file := grant.cache, attributes.ID
 	delay := cache.GetChangeDelay(attributes)
+	if requester.Refresh != nil && requester.Refresh(attributes, delay) {
+		return errChangeDelayed
+	}
 	if use != SizeToKernel && !fragment.IsDirectory(file) {
 		cache.PublishSize(file, requester.Thread)
 	}

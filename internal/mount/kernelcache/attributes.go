@@ -24,11 +24,8 @@ type sentAttributes struct {
 	unlink           *pendingUnlink
 	// skipped, unless it is zero, was in a later reply that the kernel ignored, or stored because it had just evicted the inode.
 	skipped permissions
-	// Until skipAffectsUntil, the kernel may ignore a reply with new permissions because a skip has overtaken its request.
-	skipAffectsUntil instant
-	// repliedAt is the time of the latest reply, and formerRepliedAt that of the latest with other permissions.
-	repliedAt, formerRepliedAt instant
-	// isUnconfirmed states that permissions has changed, and the kernel may have ignored each reply with it.
+	newest  permissionsOrder
+	// isUnconfirmed states that the mode or an owner has changed, and the kernel may have ignored each reply with that.
 	isUnconfirmed bool
 	// The kernel may still be applying a change of those until these times.
 	permissionsSettleAt, contentSettlesAt instant
@@ -65,17 +62,21 @@ func (sent *sentAttributes) differsFrom(attributes *volume.Attributes) bool {
 	return !isFirst && (sent.permissions != getPermissions(attributes) || sent.content != getContentSerial(attributes))
 }
 
-func (sent *sentAttributes) recordReply(attributes *volume.Attributes) {
+// recordReply keeps the recorded permissions if isOutdated, so that a permission check gets no ACL that precedes its attributes.
+func (sent *sentAttributes) recordReply(attributes *volume.Attributes, isOutdated bool) {
 	if sent.skipped != (permissions{}) {
 		sent.skipped, sent.permissionsSettleAt = permissions{}, getNow().addDuration(ReplyMargin)
 	}
 	if sent.differsFrom(attributes) {
 		if sent.contentSettlesAt = getNow().addDuration(ReplyMargin); sent.permissions != getPermissions(attributes) {
-			sent.permissionsSettleAt, sent.isUnconfirmed, sent.formerRepliedAt = sent.contentSettlesAt, true, sent.repliedAt
+			sent.permissionsSettleAt = sent.contentSettlesAt
+			sent.isUnconfirmed = sent.isUnconfirmed || !sent.permissions.hasSameModeAndOwners(getPermissions(attributes))
 		}
 	}
-	sent.repliedAt = getNow()
-	sent.permissions, sent.content, sent.linkCount = getPermissions(attributes), getContentSerial(attributes), attributes.LinkCount
+	if !isOutdated {
+		sent.permissions = getPermissions(attributes)
+	}
+	sent.content, sent.linkCount = getContentSerial(attributes), attributes.LinkCount
 	if sent.repliedLinkCount = attributes.LinkCount; sent.mayBeUnlinking() { // The kernel may store this count first.
 		sent.linkCount -= min(sent.linkCount, 1)
 	}

@@ -84,8 +84,6 @@ type node struct {
 	attributes  validity
 	// contendedUntil is contentionDuration after the latest recall or own mutation of a name.
 	contendedUntil instant
-	// mutatedUntil is contentionDuration after the latest own mutation of a name in the directory.
-	mutatedUntil instant
 	// lockedAt is the latest time at which no rename into the directory was between its lookups.
 	lockedAt      instant
 	exclusiveLock exclusiveLock

@@ -86,7 +86,8 @@ func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) 
 		// A timeout on a file that other mounts keep changing would delay each change.
 		isContended := node.contendedUntil != 0 && !fragment.IsDirectory(attributes.ID) && getNow() < node.contendedUntil
 		delaysRestoration := node.pages.mayNeedExactSize()
-		if node.sent.recordReply(attributes); isContended || delaysRestoration || node.pages.mayHaveStores() || grant.cache.isChanging(&node.sent) {
+		node.sent.recordReply(attributes, grant.orderPermissions(&node.sent, attributes))
+		if isContended || delaysRestoration || node.pages.mayHaveStores() || grant.cache.isChanging(&node.sent) {
 			return
 		}
 		if node.acl.differsFrom(attributes.ACL) { // The next permission check must drop it.

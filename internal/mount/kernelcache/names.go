@@ -154,7 +154,6 @@ func (cache *Cache) markMutated(names []volume.Name) (nodeIDs []uint64) {
 		for _, nodeID := range cache.listNodeIDs(name.Directory) {
 			cache.updateNode(nodeID, func(directory *node) {
 				directory.contendedUntil = getNow().addDuration(contentionDuration)
-				directory.mutatedUntil = directory.contendedUntil
 				record := directory.names[name.Name]
 				if record.isSuperseded || cache.isReplaced(&record) {
 					record.isReplaced = true

@@ -13,18 +13,18 @@ import (
 
 // The kernel must not store new permissions before the timeout of the old ones has ended (GetChangeDelay).
 // A request whose result does not depend on that is answered at once, with a reply that the kernel ignores.
-
-// maxWithheldReplyLag is the time after the end of GetChangeDelay within which the withheld requests are expected to be answered.
-const maxWithheldReplyLag = 2 * time.Second
-
-// maxStoreLag is the time within which a thread is expected to store the attributes of its reply.
-const maxStoreLag = 20 * time.Millisecond
+//
+// The kernel also ignores a reply if it has stored another, or had a notification, since the request. A permission check then uses
+// the inode's old mode. So a check gets new permissions only after the kernel was seen to have them (NeedsRefresh).
 
 // Requester is the thread that waits for a LOOKUP or a GETATTR.
 type Requester struct {
 	Thread, UID, GID uint32
 	// ReadCallKind tells the purpose of a GETATTR. It may be nil.
 	ReadCallKind func() CallKind
+	// Refresh, unless it is nil, makes the kernel store the permissions of attributes if the request may be a permission check that
+	// needs that. It reports whether it has waited, which it does at most once.
+	Refresh func(attributes *volume.Attributes, changeDelay time.Duration) (hasWaited bool)
 }
 
 // CallKind is the purpose of a GETATTR without a handle.
@@ -57,7 +57,7 @@ func (old permissions) isEquivalent(current permissions, requester Requester) bo
 }
 
 // skipPermissions makes the kernel ignore the reply with attributes, and reports true, if requester does not need it stored.
-// The kernel then also ignores the replies that are still withheld, which MayIgnorePermissions reports.
+// The kernel then also ignores the replies that are still withheld, so those need a refresh.
 // New owners are always stored, because chmod and a removal from a sticky directory use them without a GETATTR.
 func (cache *Cache) skipPermissions(attributes *volume.Attributes, use SizeUse, requester Requester) bool {
 	nodeIDs, current := cache.listNodeIDs(attributes.ID), getPermissions(attributes)
@@ -70,11 +70,8 @@ func (cache *Cache) skipPermissions(attributes *volume.Attributes, use SizeUse, 
 		// A larger size would have to be raised (size.go).
 		maySkip = sent.permissions.uid == current.uid && sent.permissions.gid == current.gid && getNow() >= sent.permissionsSettleAt &&
 			getContentSerial(attributes).size <= sent.content.size && (sent.skipped == permissions{} || sent.skipped == current)
-		if isEquivalent = sent.permissions.isEquivalent(current, requester); maySkip {
+		if isEquivalent = !sent.isUnconfirmed && sent.permissions.isEquivalent(current, requester); maySkip {
 			sent.skipped = current
-			if sent.permissions != current {
-				sent.skipAffectsUntil = max(sent.recalledExpiry, getNow()).addDuration(maxWithheldReplyLag)
-			}
 		}
 	})
 	// A permission check after a LOOKUP sends its own GETATTR.
@@ -98,28 +95,49 @@ func (cache *Cache) IsSticky(nodeID uint64) (isSticky bool) {
 	return isSticky
 }
 
-// MayIgnorePermissions reports whether the kernel may lack the permissions of attributes, may store them by now, and is
-// so busy with nodeID that it may ignore the reply to the request that has arrived requestAge ago.
-func (cache *Cache) MayIgnorePermissions(nodeID uint64, attributes *volume.Attributes, requestAge time.Duration) (mayIgnore bool) {
-	cache.updateNode(nodeID, func(node *node) {
-		sent := &node.sent
-		isNew := sent.isUnconfirmed || sent.permissions != permissions{} && sent.permissions != getPermissions(attributes)
-		formerRepliedAt := sent.formerRepliedAt
-		if sent.permissions != getPermissions(attributes) {
-			formerRepliedAt = sent.repliedAt
-		}
-		// The kernel ignores a reply if it has stored another since the request, also one with older permissions.
-		isOvertaken := getNow() < formerRepliedAt.addDuration(maxStoreLag+requestAge)
-		mayIgnore = isNew && (isOvertaken || node.openCount > 0 || getNow() < max(node.mutatedUntil, sent.skipAffectsUntil))
-	})
-	return mayIgnore && cache.GetChangeDelay(attributes) <= 0
+// hasSameModeAndOwners ignores the ACL, which the kernel does not take from a reply with attributes.
+func (old permissions) hasSameModeAndOwners(current permissions) bool {
+	return old.mode == current.mode && old.uid == current.uid && old.gid == current.gid
 }
 
-// ConfirmPermissions records that the kernel has stored the permissions of attributes in nodeID, or cannot be made to.
+// NeedsRefresh reports whether the kernel's inode nodeID may lack the mode or the owners of attributes, and may store them by now.
+// changeDelay is the result of GetChangeDelay.
+func (cache *Cache) NeedsRefresh(nodeID uint64, attributes *volume.Attributes, changeDelay time.Duration) (needsRefresh bool) {
+	cache.updateNode(nodeID, func(node *node) {
+		if sent := &node.sent; sent.permissions.hasSameModeAndOwners(getPermissions(attributes)) {
+			needsRefresh = sent.isUnconfirmed
+		} else {
+			needsRefresh = sent.permissions.mode != 0 && changeDelay <= 0
+		}
+	})
+	return needsRefresh
+}
+
+// ConfirmPermissions records that the kernel has stored the mode and the owners of attributes in nodeID, or cannot be made to.
 func (cache *Cache) ConfirmPermissions(nodeID uint64, attributes *volume.Attributes) {
 	cache.updateNode(nodeID, func(node *node) {
-		node.sent.isUnconfirmed = node.sent.isUnconfirmed && node.sent.permissions != getPermissions(attributes)
+		node.sent.isUnconfirmed = node.sent.isUnconfirmed && !node.sent.permissions.hasSameModeAndOwners(getPermissions(attributes))
 	})
+}
+
+// orderPermissions reports whether attributes has older permissions than an earlier reply, which it can only if they were read at the
+// same time. Otherwise it makes them the newest. The caller holds the stripe's lock.
+func (grant *Grant) orderPermissions(sent *sentAttributes, attributes *volume.Attributes) (isOutdated bool) {
+	isDifferent := sent.permissions != getPermissions(attributes)
+	if isDifferent && grant.invalidationCount < sent.newest.invalidationCount && attributes.CtimeNs < sent.newest.ctimeNs {
+		return true
+	}
+	if isDifferent && sent.permissions.mode != 0 {
+		sent.newest = permissionsOrder{grant.cache.invalidationCount.Add(1), attributes.CtimeNs}
+	}
+	return false
+}
+
+// permissionsOrder describes the first reply with changed permissions.
+type permissionsOrder struct {
+	// A Grant that has begun at invalidationCount or later has the same permissions or newer ones.
+	invalidationCount uint64
+	ctimeNs           int64
 }
 
 // HasOtherOwners reports whether the kernel was last sent another user or group for nodeID than those of attributes.

@@ -35,24 +35,41 @@ func TestEquivalentPermissionsGrantTheSameAccess(t *testing.T) {
 	}
 }
 
-func TestReplyWithOlderPermissionsOvertakesOnlyEarlierRequests(t *testing.T) {
+func TestNewModeNeedsARefreshUntilItIsConfirmed(t *testing.T) {
 	cache := New(lockedDirectoryKernel{}, slog.Default())
 	former := volume.Attributes{ID: fragment.NewID(1, 0, 5, false), Mode: syscall.S_IFREG | 0o640, LinkCount: 1}
 	current := former
 	current.Mode |= 0o004
 	grant := cache.BeginGrant()
 	nodeID, _ := grant.AddInode(fragment.RootID, &former)
-	if cache.MayIgnorePermissions(nodeID, &former, time.Hour) {
-		t.Error("unchanged permissions need a refresh")
+	if cache.NeedsRefresh(nodeID, &former, 0) || cache.NeedsRefresh(nodeID, &current, time.Second) {
+		t.Error("an unchanged mode, or one that the kernel may not store yet, needs a refresh")
 	}
 	for replyCount := range 2 {
-		// The negative age stands for a request that arrives long after the reply.
-		for requestAge, expected := range map[time.Duration]bool{time.Hour: true, -time.Hour: false} {
-			if actual := cache.MayIgnorePermissions(nodeID, &current, requestAge); actual != expected {
-				t.Errorf("after %d replies with the new mode, a request of age %v gives %t, expected %t", replyCount, requestAge, actual, expected)
-			}
+		if !cache.NeedsRefresh(nodeID, &current, 0) {
+			t.Errorf("after %d replies with the new mode, it needs no refresh", replyCount)
 		}
 		grant = cache.BeginGrant()
 		grant.AddAttributes(nodeID, &current)
+	}
+	if cache.ConfirmPermissions(nodeID, &current); cache.NeedsRefresh(nodeID, &current, 0) {
+		t.Error("a confirmed mode needs a refresh")
+	}
+}
+
+func TestLateReplyDoesNotRestoreAnOlderACL(t *testing.T) {
+	cache := New(lockedDirectoryKernel{}, slog.Default())
+	former := volume.Attributes{ID: fragment.NewID(1, 0, 5, false), Mode: syscall.S_IFREG | 0o640, LinkCount: 1, ACL: "former", CtimeNs: 1}
+	current := former
+	current.ACL, current.CtimeNs = "current", 2
+	grant, lateGrant := cache.BeginGrant(), cache.BeginGrant()
+	nodeID, _ := grant.AddInode(fragment.RootID, &former)
+	grant.AddAttributes(nodeID, &current)
+	if lateGrant.AddAttributes(nodeID, &former); cache.GetSentACL(nodeID) != current.ACL {
+		t.Errorf("after a concurrent reply the ACL is %q, expected %q", cache.GetSentACL(nodeID), current.ACL)
+	}
+	grant = cache.BeginGrant() // A change time can decrease if it was in the future.
+	if grant.AddAttributes(nodeID, &former); cache.GetSentACL(nodeID) != former.ACL {
+		t.Errorf("after a later reply the ACL is %q, expected %q", cache.GetSentACL(nodeID), former.ACL)
 	}
 }

@@ -1,0 +1,33 @@
+# Permission checks after a remote change
+
+## Problem
+
+At a remote site, an `open` that began after `setfacl`, or after a directory's `chmod`, had returned could get the result of the old permissions.
+`test/bugs/clients/remote_open_uses_old_acl.py` has 40 processes, 150 ms from the owner, and no fault. It stops at the first wrong result.
+
+## Causes
+
+`fuse_permission` drops the inode's ACLs, sends a GETATTR, and then checks the inode, not the reply. `__get_acl` keeps an ACL unless it was dropped during its GETXATTR.
+
+| Cause | Fix | Test |
+|---|---|---|
+| An older check caches the old ACL again while the newer one waits for its round trip. The mount dropped it from a goroutine, which raced with the reply. | The notification precedes the reply. | `TestCheckDoesNotUseAnACLThatWasCachedDuringItsRequest` |
+| A GETXATTR is answered from the attributes that were sent last. Replies from the link can pass each other, so those could be the old ones. | Of two concurrent replies with different permissions, the one with the higher change time counts. | `TestLateReplyDoesNotRestoreAnOlderACL` |
+| The kernel ignores a reply after any notification or stored reply since the request. The mount refreshed the inode only if one of four estimates predicted that, and none covered the notifications for expired names or ACLs. | A check with a new mode or owner always waits until the mount has seen it in the kernel's inode. | `TestCheckUsesANewModeAlthoughTheKernelIgnoresItsReply` |
+| The refresh was a `chown`, which needs the directory's lock, and was abandoned when that was held. | It is a `statx` with `AT_STATX_FORCE_SYNC`, which needs no lock. The `chown` remains for an inode whose replies the kernel keeps ignoring, as during appends. | The script with `--directory` |
+
+The causes are from the kernel's source and these tests. The script's failures were not attributed to them one by one.
+
+The first guess was the first row alone. That would have made the third worse: the notification that drops the ACL makes the kernel ignore the mode in the same reply.
+
+| Wrong results, on four shared cores | Before | After |
+|---|---|---|
+| ACL of a file | 1 in 321 changes | 0 in 2,258 |
+| Mode of a directory | 1 in 307 | 0 in 2,316 |
+
+## Cost and limit
+
+The first check of an inode that the kernel had before a remote `chmod` or `chown` now costs one path walk and at most one `stat` of the mount itself, and a second read of the attributes.
+Without a lease, each is a round trip. An ACL that leaves the mode alone costs one notification. Nothing changes for unchanged permissions.
+
+The wait for the refresh still ends after 1 s, because the requester can hold a lock that the walk needs. The reply is then stored unless something has overtaken it.
