@@ -124,6 +124,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Waiting for the heal instead of refusing](wait-for-heal.md)
 - [WAN pacing, sessions and failover](wan-pacing.md)
 - [Warm loads](warm-loads.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Whole dirty pages, without copies](whole-dirty-pages.md)
 - [Working sets and one predictor](working-sets.md)
 - [The write path](write-path.md)

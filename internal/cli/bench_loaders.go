@@ -64,7 +64,7 @@ four threads, then read them all at the same time. As many new clients repeat th
 	addLinkFlags(command, &options.ShotOptions)
 	command.Flags().IntVar(&options.ClientCount, "clients", 64, "number of clients")
 	command.Flags().Uint32Var(&options.NodeCount, "nodes", 8, "number of nodes at tokyo")
-	command.AddCommand(newBenchLaunchRunCommand())
+	command.AddCommand(newBenchLaunchRunCommand(), newBenchLaunchJobCommand(), newBenchLaunchReportCommand())
 	command.Flags().Float64Var(&options.Scale, "scale", 1, "factor for the number of files")
 	addJSONFlag(command)
 	return command

@@ -1,0 +1,77 @@
+# Where the time goes
+
+## Question
+
+1,000 mounts at one site take over a shot from a site 150 ms away, load it with OpenUSD, and save frames and logs into one directory, while a quarter of them vanish.
+How long does that take beside the hardware's limit, and what do the machines wait for? One machine cannot answer that: the loads alone need 2,500 CPU seconds and 270 GB of memory, and loopback has no limit per node.
+The smallest cluster that has the memory for 1,000 mounts and renderers has 50 hosts of 8 cores, beside 10 storage nodes and the 3 that own the shot.
+
+## The job
+
+`roamfs bench launch job` ran on 50 VMs, each with 20 machines. A machine is a FUSE mount with its own process and default flags, and a worker process. All start at one instant.
+
+1. It mounts.
+2. It runs `usd_show.py load --texture-workers 1` of [scenebench](../tools/scenebench/README.md), with four USD threads and Python on the local disk. That opens 2,319 files and reads 61 MB of them. The checksum must equal the local disk's.
+   The other site owns the shot and the library, and has loaded the shot once. The farm's site has empty caches.
+3. It renders ten frames. Each is a pause of 2 s, 1 MiB saved by temporary file and rename, and a line with `fsync` in the machine's log. All 11,000 files are in one directory, which the other site has created.
+4. When half of a VM's frames are saved, five of its machines vanish with an unsaved line in their logs. Half of those mounts are killed with their watchdogs, and half stay paused. Five others open their logs and render their remaining frames in a second thread.
+
+No failed call is repeated, and a machine goes on after one. At the end, a new mount reads each confirmed frame and log line back, and `fsck` runs.
+CPU, network and disk figures are `/proc` counters of each second. Single calls of the load were timed by a preloaded library, which does not see page faults. Causes of waits are goroutine samples of nodes and mounts.
+
+## The limit
+
+All VMs have 8 cores of an AMD EPYC, and the farm's site has 10 storage nodes and 256 shards. Packets pass through a tunnel in user space, on the VMs' own cores.
+
+| Measured without roamfs | Result | The job needs | Time |
+|---|---|---|---|
+| Plain TCP from the 10 nodes to the 50 VMs | 7.4 GB/s | 61 GB | **8.2 s** |
+| 20 loads at once on a VM, from its disk | 7.8 s on the median VM, 5.7 to 14.4 s | | 7.8 s |
+| The link | 127 MB/s, 152 ms | 61 MB | 0.6 s |
+| Plain TCP to the nodes | 4.4 GB/s | 31 GB, with the replicas | 7.2 s |
+| The nodes' disks | 0.30 to 0.52 GB/s each, 4.0 together | 31 GB | 7.9 s |
+| A round trip on the LAN; `fsync` | 3.3 ms, p99 18; 0.9 to 2.6 ms | Two of each per frame | 0.1 s |
+| Rendering | | Ten pauses | **20 s** |
+
+The first three overlap, and the saves of different machines overlap with the pauses. So the load needs 8.2 s, and the job **28.3 s**. The 3 s for which a successor waits for a vanished machine's lease are not in that.
+
+## First run: `eb53ffa8`
+
+**The job failed.** It ended after 153 s, which is 5.4 times the limit, but 958 of 975 loads and 1,092 of 10,000 frames had failed with `EHOSTUNREACH` or `SIGBUS`, without a fault. The other 25 machines vanished while they loaded.
+All 8,908 confirmed frames and 8,329 log lines were read back, and `fsck` found nothing.
+
+| Phase, in seconds from the start | 50% | 90% | Last | Failed |
+|---|---|---|---|---|
+| Mounted | 3.4 | 3.8 | 5.4 | 0 |
+| Loaded | 72 | 110 | 129 | 958 of 975 |
+| First frame saved | 84 | 111 | 133 | 519 of 962 |
+| All own frames saved | 120 | 133 | 153 | |
+| Vanished | 110 | 114 | 123 | |
+| A vanished machine's frames saved | 124 | 135 | 149 | |
+
+| Single request | p50 | p99 | Slowest |
+|---|---|---|---|
+| `open`, `stat`, `read` of the load | 0.11, 0.003, 0.035 ms | 11, 1.8, 0.7 ms | 65, 65, 16 s |
+| A frame's `open`, `close`, `rename` | 120, 76, 190 ms | 19, 3.3, 4.9 s | 52, 15, 50 s |
+| A log's `fsync` | 23 ms | 0.58 s | 24 s |
+| Opening a vanished machine's log | 3.1 s | 3.4 s | 3.7 s |
+
+| Share of the cores until 90% had saved all | Client VMs | Storage nodes |
+|---|---|---|
+| Computing | 26% the programs, 22% the mounts | 34% |
+| Sending and receiving: the tunnel and kernel threads | 5% | 13% |
+| Idle with I/O pending | 4% | 2%; the disk was busy 36% of the time |
+| Taken by the VM's host | 15% | 15%, and 44% on one node |
+| Idle | 29% | 32% |
+
+A load's main thread ran for 6.6 s and waited for a core for 5.6 s, of a mean of 69 s. It waited for its mount for the rest, and 98% of a mount's waiting calls waited for metadata from a shard.
+
+**Why.** The nodes sent 88 MB/s each, an eighth of what they can. They were busy with messages, in a loop:
+
+1. A replay has loads pending in all shards, 300 per mount on average. For each such shard, the mount sends a heartbeat of its own. Nodes received 780,000 messages a second, and heartbeats were the largest item of their profile.
+2. The gateway was one of those nodes. Its round trip rose to 0.4 to 1.3 s, and the link carried 1.5 MB/s from second 10 to 60, although replies were queued at the other site.
+3. Up to 110,000 loads per node waited for those replies, as coroutines that the garbage collector scanned.
+4. Leaders stepped down 163 times, and nodes were degraded 10 times. Each new leader ended its leases, and the replays loaded them again.
+
+**The last ones** were those whose loads went on. The last tenth ended their loads after 117 s, against 74 s for all, and ten of the 15 surviving machines with a correct load were among them. The early ones had failed.
+Once the loads had ended, the directory took at most 310 frames a second, of 500 that were offered.
