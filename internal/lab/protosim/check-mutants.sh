@@ -63,6 +63,9 @@ check_mutant abandoned-sequence RefusedMutation 'after its mount' \
 check_mutant kept-lease-without-patch RandomRuns 'stale or wrong read' \
   protocol/lease/cache_mutation.go 'cached.serial = 0' ''
 
+check_mutant kept-path-during-chmod WalkUnderAKeptLease 'stale or wrong read' \
+  protocol/lease/cache_path.go 'cached.inodeChangeCount > 0 ||' ''
+
 check_mutant acknowledgement-before-invalidation RandomRuns 'stale or wrong read' \
   protocol/holder/recall.go 'shard.session.handler.InvalidateFragments(fragments)' 'shard.env.Go(func() { shard.session.handler.InvalidateFragments(fragments) })'
 

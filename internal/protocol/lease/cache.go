@@ -58,6 +58,8 @@ type object struct {
 	// While it is positive, only entries that are not in changingNames are usable.
 	mutationCount int
 	changingNames map[string]int
+	// inodeChangeCount counts those of the mutations that change no entry of the object, and so may change its permissions or its link.
+	inodeChangeCount int
 
 	// wasRead states that a lease on the object has answered a read. element is in Cache.guesses if isGuess is set.
 	wasRead, isGuess bool

@@ -29,7 +29,9 @@ func (cache *Cache) BeginMutation(mutation *pb.Mutation, now clock.Instant) []*p
 		for _, name := range names {
 			cached.changingNames[name]++
 		}
-		cached.mutationCount++
+		if cached.mutationCount++; len(names) == 0 {
+			cached.inodeChangeCount++
+		}
 		// No recall will end a delayed grant that predates the mutation.
 		cached.session.rejectGrantsBelow(id, cached.serial+1)
 		kept = append(kept, &pb.LeaseSerial{Fragment: id, Serial: cached.serial, Session: cached.session.number})
@@ -61,8 +63,11 @@ func (cache *Cache) DropKeptLease(mutation *pb.Mutation, kept *pb.LeaseSerial) {
 
 func (cache *Cache) endKeptLease(mutation *pb.Mutation, kept *pb.LeaseSerial, reply *pb.Reply) (isPatched bool) {
 	cached := cache.objects[kept.Fragment]
-	cached.mutationCount--
-	for _, name := range fragment.ListChangedNames(mutation, kept.Fragment) {
+	names := fragment.ListChangedNames(mutation, kept.Fragment)
+	if cached.mutationCount--; len(names) == 0 {
+		cached.inodeChangeCount--
+	}
+	for _, name := range names {
 		if cached.changingNames[name]--; cached.changingNames[name] == 0 {
 			delete(cached.changingNames, name)
 		}

@@ -52,6 +52,24 @@ func (cache *Cache) GetPath(directory uint64, now clock.Instant) (inode *pb.Inod
 	return nil, 0
 }
 
+// BuildKeptPathGrant returns the answer to a path walk through directory while the holder's own mutations of its entries keep
+// the lease, or nil. They change neither its permissions nor its link, nor any other name than theirs. name may be empty.
+func (cache *Cache) BuildKeptPathGrant(directory uint64, name []byte, now clock.Instant) *pb.Grant {
+	cached, _ := cache.getLeased(directory, now)
+	if cached == nil || cached.mutationCount == 0 || cached.inodeChangeCount > 0 || cached.inode.Writer != nil {
+		return nil
+	}
+	grant := &pb.Grant{Inode: cached.inode, OwnerSite: cached.ownerSite, IsPathOnly: true}
+	if len(name) > 0 {
+		entry, expiry := cache.GetEntry(directory, string(name), now)
+		if expiry == 0 {
+			return nil
+		}
+		grant.Entries = []*pb.Entry{{Name: name, Child: entry.GetChild(), FileType: entry.GetFileType()}}
+	}
+	return grant
+}
+
 // IsMissing reports whether a lease on that name alone proves that directory lacks name.
 func (cache *Cache) IsMissing(directory uint64, name []byte, now clock.Instant) bool {
 	cached, _ := cache.getLeased(fragment.GetNameKey(directory, name), now)

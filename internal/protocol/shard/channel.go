@@ -29,6 +29,10 @@ type channel struct {
 	*peer
 	// lock belongs to the task that releases and delivers.
 	lock task.Mutex
+	// pullLock belongs to the task of startOverlappingPulls. That starts only while isDelivering states that the
+	// task of lock is waiting for the reply to a Deliver, and ends before that task goes on.
+	pullLock     task.Mutex
+	isDelivering bool
 	// unstaged and staged are queues. moveCount also counts the moves that a task has taken from them.
 	unstaged, staged []*move
 	moveCount        int
@@ -60,12 +64,41 @@ func (handoffs *handoffManager) startChannel(peer *peer) {
 	channel.lock.TryGo(handoffs.scheduler, func() {
 		failure := handoffs.deliverOutbox(channel)
 		for failure == nil && len(channel.staged) > 0 {
-			failure = handoffs.releaseBatch(channel)
+			if channel.batchesSincePeak++; channel.batchesSincePeak > peakBatchCount {
+				channel.resetPeak()
+			}
+			failure = handoffs.releaseBatch(channel, handoffs.getReleaseWindow(channel), handoffs.deliverOutbox)
 		}
 		for _, attempt := range channel.staged {
 			handoffs.finishMove(attempt, failure)
 		}
 		channel.staged = nil
+	})
+	handoffs.startOverlappingPulls(channel)
+}
+
+// countOverlappingPulls returns how many of the first staged moves are pulls that fit into pullWindow beside the batch that is being delivered.
+func (channel *channel) countOverlappingPulls() (count int) {
+	if !channel.isDelivering || channel.batchLength == 0 {
+		return 0
+	}
+	for count < min(len(channel.staged), pullWindow-channel.batchLength) && channel.staged[count].isPull {
+		count++
+	}
+	return count
+}
+
+// startOverlappingPulls releases pulls without waiting for the reply to the previous delivery. A farm's
+// directory would otherwise follow the file of its first create a round trip later.
+func (handoffs *handoffManager) startOverlappingPulls(channel *channel) {
+	if channel.countOverlappingPulls() == 0 {
+		return
+	}
+	channel.pullLock.TryGo(handoffs.scheduler, func() {
+		if count := channel.countOverlappingPulls(); count > 0 {
+			// After a failure, the task of channel.lock delivers what remains in the outbox.
+			handoffs.releaseBatch(channel, min(count, handoffs.getReleaseWindow(channel)), handoffs.sendDelivery)
+		}
 	})
 }
 
@@ -78,20 +111,17 @@ func takeMoves(moves []*move, maxCount, maxBytes int) []*move {
 	return moves[:count]
 }
 
-// releaseBatch releases the next staged moves and waits until the peer has installed them.
-func (handoffs *handoffManager) releaseBatch(channel *channel) (failure *pb.Reply) {
-	if channel.batchesSincePeak++; channel.batchesSincePeak > peakBatchCount {
-		channel.resetPeak()
-	}
-	batch := takeMoves(channel.staged, handoffs.getReleaseWindow(channel), maxBatchBytes)
-	channel.staged, channel.batchLength = channel.staged[len(batch):], len(batch)
+// releaseBatch releases up to maxCount of the next staged moves, and calls deliver for them.
+func (handoffs *handoffManager) releaseBatch(channel *channel, maxCount int, deliver func(*channel) *pb.Reply) (failure *pb.Reply) {
+	batch := takeMoves(channel.staged, maxCount, maxBatchBytes)
+	channel.staged, channel.batchLength = channel.staged[len(batch):], channel.batchLength+len(batch)
 	released, failure := handoffs.releaseMoves(channel, batch)
 	if failure == nil {
 		handoffs.status.MovesInTransfer += released
-		failure = handoffs.deliverOutbox(channel)
+		failure = deliver(channel)
 		handoffs.status.MovesInTransfer -= released
 	}
-	channel.batchLength = 0
+	channel.batchLength -= len(batch)
 	for _, attempt := range batch {
 		handoffs.finishMove(attempt, failure)
 	}
@@ -136,25 +166,37 @@ func (handoffs *handoffManager) releaseMoves(channel *channel, batch []*move) (r
 
 // deliverOutbox sends the outbox to peer, in order, and trims what the peer has installed.
 func (handoffs *handoffManager) deliverOutbox(channel *channel) (failure *pb.Reply) {
-	for !channel.isOutboxEmpty {
+	for failure == nil && !channel.isOutboxEmpty {
 		trimmed, end := handoffs.view.GetOutboxRange(channel.site)
 		if channel.isOutboxEmpty = trimmed == end; channel.isOutboxEmpty {
 			break
 		}
-		deliver := &pb.Deliver{FirstSequence: trimmed + 1, MoveCount: uint32(channel.moveCount), PeakMoveCount: uint32(channel.peakMoveCount)}
-		for sequence, byteCount := trimmed+1, 0; sequence <= end && byteCount < maxDeliveryBytes; sequence++ {
-			transfer := handoffs.view.GetTransfer(channel.site, sequence)
-			deliver.Transfers, byteCount = append(deliver.Transfers, transfer), byteCount+len(transfer)
-		}
-		reply := handoffs.rpc.callShard(handoffs.getPeerAddress(channel.site), &pb.Message{Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Deliver{Deliver: deliver}})
-		if reply.Code != pb.Code_CODE_OK {
-			return reply
-		}
-		channel.lastContact = handoffs.env.Now()
-		channel.outboundGrant = windowGrant{window: int(reply.ReleaseWindow), unpinnedCount: int(reply.UnpinnedCount), expiresAt: channel.lastContact.Add(grantValidity)}
-		trim := &pb.TrimOutbox{DestinationSite: channel.site, ThroughSequence: reply.Sequence}
-		handoffs.proposeCommand(&pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: trim}})
+		channel.isDelivering = true
+		handoffs.startOverlappingPulls(channel)
+		failure = handoffs.sendDelivery(channel)
+		channel.isDelivering = false
+		channel.pullLock.Lock(handoffs.scheduler)()
 	}
+	return failure
+}
+
+// sendDelivery sends the first transfers of the outbox in one message, and trims what the peer has installed. The peer
+// installs each transfer once and in order, so a delivery may overlap or overtake an earlier one.
+func (handoffs *handoffManager) sendDelivery(channel *channel) (failure *pb.Reply) {
+	trimmed, end := handoffs.view.GetOutboxRange(channel.site)
+	deliver := &pb.Deliver{FirstSequence: trimmed + 1, MoveCount: uint32(channel.moveCount), PeakMoveCount: uint32(channel.peakMoveCount)}
+	for sequence, byteCount := trimmed+1, 0; sequence <= end && byteCount < maxDeliveryBytes; sequence++ {
+		transfer := handoffs.view.GetTransfer(channel.site, sequence)
+		deliver.Transfers, byteCount = append(deliver.Transfers, transfer), byteCount+len(transfer)
+	}
+	reply := handoffs.rpc.callShard(handoffs.getPeerAddress(channel.site), &pb.Message{Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Deliver{Deliver: deliver}})
+	if reply.Code != pb.Code_CODE_OK {
+		return reply
+	}
+	channel.lastContact = handoffs.env.Now()
+	channel.outboundGrant = windowGrant{window: int(reply.ReleaseWindow), unpinnedCount: int(reply.UnpinnedCount), expiresAt: channel.lastContact.Add(grantValidity)}
+	trim := &pb.TrimOutbox{DestinationSite: channel.site, ThroughSequence: reply.Sequence}
+	handoffs.proposeCommand(&pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: trim}})
 	return nil
 }
 

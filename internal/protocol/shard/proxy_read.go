@@ -13,7 +13,7 @@ import (
 // all mounts use has no lease, thousands of reads wait, and each of their replies is such a change.
 const maxWatcherCount = 32
 
-// readByPathLease answers a path walk through a remote directory on which this site has no lease as a whole, or returns nil.
+// readByPathLease answers a path walk through a remote directory whose lease as a whole this site lacks or keeps for a mutation, or returns nil.
 func (proxy *siteCache) readByPathLease(request *pb.Message) *pb.Reply {
 	id, read := request.Fragment, request.GetRead()
 	if !read.IsWalk || read.List || read.Uncached || !fragment.HasParts(id) {
@@ -21,6 +21,9 @@ func (proxy *siteCache) readByPathLease(request *pb.Message) *pb.Reply {
 	}
 	proxy.waitForLeaderLease()
 	now := proxy.env.Now()
+	if grant := proxy.cache.BuildKeptPathGrant(id, read.Name, now); grant != nil {
+		return &pb.Reply{Grants: []*pb.Grant{grant}}
+	}
 	grant := &pb.Grant{IsPathOnly: true}
 	grant.Inode, grant.OwnerSite = proxy.cache.GetPath(id, now)
 	if _, _, expiry := proxy.cache.GetInode(id, now); grant.Inode == nil || expiry != 0 {

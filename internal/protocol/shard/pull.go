@@ -18,6 +18,10 @@ const (
 	pullWindow = 4
 	// maxPulledSiblingCount bounds the files that are examined for Pull.MovesSmallFiles.
 	maxPulledSiblingCount = 64
+	// A site's creates in a directory take turns until they have cost maxDecidingPaidCount round trips
+	// without a pull. A create waits for its turn and for the pull for at most maxPullWait.
+	maxDecidingPaidCount = 64
+	maxPullWait          = 500 * time.Millisecond
 )
 
 // getUsageDirectory returns the directory under which the use of inode is counted, or 0 for an unlinked file.
@@ -78,8 +82,53 @@ func (placer *placer) followWrite(id uint64, mutation *pb.Mutation, result *stat
 		write.File = result.Created
 	}
 	for _, attempt := range placer.handoffs.startMoves(peer, placer.selectPulled(peer, write, pull)) {
-		attempt.isPull = true
+		if attempt.isPull = true; attempt.candidate.Fragment == write.Directory {
+			placer.handoffs.prioritizeMove(attempt)
+		}
 	}
+}
+
+// waitForPull delays a remote site's create of a file in the directory id while that is about to move there. The create then runs
+// at that site, as early as this one's reply would have arrived, and its file needs no handoff. Call finish after followWrite.
+func (placer *placer) waitForPull(id uint64, mutation *pb.Mutation) (finish func()) {
+	peer, deadline := placer.peers.getPeer(mutation.Site), placer.env.Now().Add(maxPullWait)
+	// The release of the directory may be waiting for a buffered create.
+	if create := mutation.GetCreate(); peer == nil || create == nil || create.File != 0 {
+		return func() {}
+	}
+	for hasRecalled := false; placer.view.IsOwned(id) && placer.env.Now() < deadline; placer.waitForChange(id, deadline.Sub(placer.env.Now())) {
+		if attempt := placer.moves[id]; attempt != nil && attempt.isPull && attempt.isStaged && attempt.channel.site == peer.site {
+			continue
+		}
+		if !placer.mayDecidePull(id, mutation, peer) {
+			break
+		}
+		if placer.decidingCreates[id] == 0 {
+			unmark := placer.decidingCreates.markFragment(id)
+			return func() {
+				unmark()
+				placer.changed.Notify(id)
+			}
+		}
+		// The first create that waits begins the recalls of a farm's pull, which then overlap those of the create that has the turn.
+		if !hasRecalled && !placer.handoffs.grantor.isFrozen(fragment.GetPathKey(id)) {
+			hasRecalled = true
+			pull := placement.Pull{MovesDirectory: true, MovesSmallFiles: true, PaidCount: 1}
+			defer placer.recallPulled(peer, placement.Write{Directory: id}, pull)()
+		}
+	}
+	return func() {}
+}
+
+// mayDecidePull reports whether mutation is the create of a file, and one of the next few may pull its directory id to peer.
+func (placer *placer) mayDecidePull(id uint64, mutation *pb.Mutation, peer *peer) bool {
+	directory := placer.view.GetHeader(id)
+	write, isDemand := placer.describeWrite(id, mutation, directory.EntryCount)
+	if !isDemand || write.Kind != placement.KindCreate || !placer.mayPull(directory, peer) {
+		return false
+	}
+	paidCount := placer.writes.PredictPull(write, placer.env.Now()).PaidCount
+	return paidCount > 0 && paidCount <= maxDecidingPaidCount
 }
 
 // recallBeforePull is called before mutation of the fragment id is executed. If a pull will follow, it starts the recalls of
@@ -95,8 +144,13 @@ func (placer *placer) recallBeforePull(id uint64, mutation *pb.Mutation) (thaw f
 	if !isDemand || inode.GetWriter() != nil {
 		return func() {}
 	}
+	return placer.recallPulled(peer, write, placer.writes.PredictPull(write, placer.env.Now()))
+}
+
+// recallPulled starts the recalls that the first release of pull will need.
+func (placer *placer) recallPulled(peer *peer, write placement.Write, pull placement.Pull) (thaw func()) {
 	var ids []uint64
-	for _, candidate := range placer.selectPulled(peer, write, placer.writes.PredictPull(write, placer.env.Now())) {
+	for _, candidate := range placer.selectPulled(peer, write, pull) {
 		if len(ids) < pullWindow && len(placer.view.GetInode(candidate.Fragment).Slices) == 0 {
 			ids = append(ids, candidate.Fragment)
 		}

@@ -73,6 +73,8 @@ type placer struct {
 	checkedParents map[uint64]bool
 	// demandLocks has the directories that followDemand is examining.
 	demandLocks task.MutexMap[uint64]
+	// decidingCreates counts, by directory, the creates that waitForPull has given a turn.
+	decidingCreates counterMap
 }
 
 func newPlacer(
@@ -83,7 +85,7 @@ func newPlacer(
 	return &placer{
 		termContext: term, demand: demand, writes: writes, moves: moves, peers: peers, resolver: resolver, children: children, pins: pins,
 		backoff: backoff, gatherer: gatherer, handoffs: handoffs,
-		usage: usageBuffer{}, checkedParents: map[uint64]bool{},
+		usage: usageBuffer{}, checkedParents: map[uint64]bool{}, decidingCreates: counterMap{},
 	}
 }
 

@@ -1,0 +1,119 @@
+package protosim
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// writeFrame walks to name in directory as the kernel does, creates it, and saves one extent. It returns the file, or 0 after a failure.
+func (mount *mount) writeFrame(directory uint64, name string) uint64 {
+	mount.readFragment(directory, query{isWalk: true})
+	mount.readFragment(directory, query{name: name, isWalk: true})
+	create := &pb.Create{Directory: directory, Name: []byte(name), Mode: syscall.S_IFREG | 0o644, AcquireWrite: true}
+	file := mount.applyMutation(&pb.Mutation{Kind: &pb.Mutation_Create{Create: create}}).Created
+	if file != 0 {
+		defer mount.lockSubjects(subject{file, subjectContent})()
+		pending := &buffer{file: file, fence: 1}
+		mount.addWrite(pending, write{}, false)
+		mount.commitBuffer(pending, true)
+	}
+	return file
+}
+
+// runFarm has machineCount mounts of site 2 write one frame each, startInterval apart. It returns
+// their sorted durations, and the number of files that site 1 has created.
+func (fixture *placementFixture) runFarm(machineCount int, startInterval time.Duration) (durations []time.Duration, remoteCount int) {
+	machines := make([]*mount, machineCount)
+	for index := range machines {
+		machine := fixture.startMount(2, largeCacheBytes)
+		machine.runTask(func() { machine.readFragment(fixture.directory, query{list: true}) })
+		machines[index] = machine
+	}
+	for index, machine := range machines {
+		machine.startTask(func() {
+			machine.scheduler.Sleep(time.Duration(index) * startInterval)
+			startTime := fixture.loop.GetElapsedTime()
+			if fragment.GetHome(machine.writeFrame(fixture.directory, fmt.Sprint("frame", index))) != 2 {
+				remoteCount++
+			}
+			durations = append(durations, fixture.loop.GetElapsedTime()-startTime)
+		})
+	}
+	fixture.waitForIdleMounts()
+	slices.Sort(durations)
+	return durations, remoteCount
+}
+
+func TestFarmWaitsOneRoundTripForItsDirectory(t *testing.T) {
+	const machineCount = 100
+	for _, hasThirdReader := range []bool{false, true} {
+		for _, startInterval := range []time.Duration{0, time.Millisecond, 5 * time.Millisecond, 40 * time.Millisecond} {
+			runPlacementScenario(t, func(fixture *placementFixture) {
+				if reader := fixture.startMount(3, largeCacheBytes); hasThirdReader {
+					reader.runTask(func() { reader.readFragment(fixture.directory, query{list: true}) })
+				}
+				durations, remoteCount := fixture.runFarm(machineCount, startInterval)
+				maxDuration := longRoundTrip * 3 / 2
+				if hasThirdReader {
+					maxDuration += longRoundTrip
+				}
+				t.Logf("hasThirdReader %t, startInterval %v: median %v, p95 %v", hasThirdReader, startInterval, durations[machineCount/2], durations[machineCount*95/100])
+				if slowest := durations[machineCount-1]; slowest > maxDuration || remoteCount > 2 {
+					fixture.reportViolation("with hasThirdReader %t and startInterval %v, the slowest frame took %v and site 1 created %d files, expected at most %v and 2",
+						hasThirdReader, startInterval, slowest, remoteCount, maxDuration)
+				}
+			})
+		}
+	}
+}
+
+// The owner applies each change half a round trip before the changing site learns of it. Its mount reads the result in between.
+func TestWalkUnderAKeptLeaseIsLocalUnlessTheChangeAffectsIt(t *testing.T) {
+	for _, changesMode := range []bool{false, true} {
+		runPlacementScenario(t, func(fixture *placementFixture) {
+			changer, walker, directory := fixture.far, fixture.startMount(2, largeCacheBytes), fixture.directory
+			changer.runTask(func() { changer.readFragment(directory, query{list: true}) })
+			walker.runTask(func() { walker.readFragment(fixture.files[1], query{}) })
+			changer.startTask(func() {
+				if changesMode {
+					changer.setAttributes(directory, &pb.SetAttributes{Mode: new(uint32(0o700))})
+				} else {
+					changer.createFragment(subject{directory, "new"}, syscall.S_IFREG)
+				}
+			})
+			fixture.runFor(longOneWayDelay * 5 / 4)
+			fixture.owner.runTask(func() { fixture.owner.readFragment(directory, query{list: true}) })
+			if changesMode {
+				walker.runTask(func() { walker.readFragment(directory, query{isWalk: true}) })
+				return
+			}
+			walker.checkDuration("the walks beside the create", longOneWayDelay/4, func() {
+				for _, name := range []string{"", "0", "missing"} {
+					walker.readFragment(directory, query{name: name, isWalk: true})
+				}
+			})
+			walker.runTask(func() { walker.readFragment(directory, query{name: "new", isWalk: true}) })
+		})
+	}
+}
+
+// The second create pulls the directory while the first one's file is being delivered, and the third waits for that.
+func TestFaultAtEachStepOfAFarmsPull(t *testing.T) {
+	newIdleFixture := func(sim *simulation) *fixture {
+		created := newFixture(sim)
+		sim.runFor(10 * time.Second)
+		return created
+	}
+	runAtEachStepOf(t, newIdleFixture, []uint32{1, 2}, func(fixture *fixture) {
+		for index := range 3 {
+			machine := fixture.sim.startMount(2, largeCacheBytes)
+			machine.startTask(func() { machine.writeFrame(fixture.source, fmt.Sprint("frame", index)) })
+		}
+	})
+}
