@@ -73,6 +73,21 @@ func TestFarmWaitsOneRoundTripForItsDirectory(t *testing.T) {
 	}
 }
 
+func TestFarmPullsTheNewLogOfAWatchingOwnerButNotItsOldFiles(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		owner, directory, log := fixture.owner, fixture.directory, uint64(0)
+		fixture.runFor(11 * time.Minute)
+		owner.runTask(func() { log = owner.createFragment(subject{directory, "render.log"}, syscall.S_IFREG) })
+		owner.session.AddUsage(fragment.GetShard(directory), &pb.Usage{Directory: directory, OwnerSite: 1, PassiveUses: 100})
+		fixture.runFor(2 * time.Second)
+		fixture.runFarm(2, 0)
+		if site := fixture.findOwner(log); site != 2 {
+			fixture.reportViolation("site %d owns the log after the first frames, expected site 2", site)
+		}
+		fixture.requireMoved("after the first frames", directory, log)
+	})
+}
+
 // The owner applies each change half a round trip before the changing site learns of it. Its mount reads the result in between.
 func TestWalkUnderAKeptLeaseIsLocalUnlessTheChangeAffectsIt(t *testing.T) {
 	for _, changesMode := range []bool{false, true} {

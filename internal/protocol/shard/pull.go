@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -18,6 +20,8 @@ const (
 	pullWindow = 4
 	// maxPulledSiblingCount bounds the files that are examined for Pull.MovesSmallFiles.
 	maxPulledSiblingCount = 64
+	// A small file that has changed within maxJobFileAge before a farm's pull is taken for a part of that farm's job.
+	maxJobFileAge = 10 * time.Minute
 	// A site's creates in a directory take turns until they have cost maxDecidingPaidCount round trips
 	// without a pull. A create waits for its turn and for the pull for at most maxPullWait.
 	maxDecidingPaidCount = 64
@@ -172,12 +176,7 @@ func (placer *placer) selectPulled(peer *peer, write placement.Write, pull place
 		return nil
 	}
 	if pull.MovesSmallFiles {
-		for _, entry := range placer.view.ListChildren(write.Directory, nil, maxPulledSiblingCount) {
-			isSibling := !fragment.IsDirectory(entry.Child) && entry.Child != write.File
-			if inode := placer.view.GetInode(entry.Child); isSibling && len(inode.GetSlices()) == 0 && placer.mayTakeOver(inode, peer) {
-				ids = append(ids, entry.Child)
-			}
-		}
+		ids = append(ids, placer.listSmallFiles(peer, write)...)
 	}
 	budget := placement.GetStallBytes(time.Duration(pull.PaidCount)*peer.roundTripTime, placer.config.GetSendRate(peer.site))
 	reason := fmt.Sprintf("the site's changes in its directory had cost %d round trips", pull.PaidCount)
@@ -192,6 +191,28 @@ func (placer *placer) selectPulled(peer *peer, write placement.Write, pull place
 		}
 	}
 	return candidates
+}
+
+// listSmallFiles returns the files that Pull.MovesSmallFiles adds to write, the last changed first. Those that belong to the job move
+// even if the owner is watching them: a lookup of a remote log would hold the kernel's lock on the directory, and so stop all creates of its mount.
+func (placer *placer) listSmallFiles(peer *peer, write placement.Write) (ids []uint64) {
+	var files []*pb.Inode
+	isLibrary := placer.demand.IsLibrary(write.Directory, placer.config.Site, peer.site, placer.env.Now())
+	for _, entry := range placer.view.ListChildren(write.Directory, nil, maxPulledSiblingCount) {
+		inode := placer.view.GetInode(entry.Child)
+		if inode == nil || fragment.IsDirectory(inode.Id) || inode.Id == write.File || len(inode.Slices) > 0 {
+			continue
+		}
+		belongsToJob := !isLibrary && time.Duration(placer.env.GetWallTime()-inode.CtimeNs) < maxJobFileAge
+		if belongsToJob || placer.mayTakeOver(inode, peer) {
+			files = append(files, inode)
+		}
+	}
+	slices.SortStableFunc(files, func(a, b *pb.Inode) int { return cmp.Compare(b.CtimeNs, a.CtimeNs) })
+	for _, inode := range files {
+		ids = append(ids, inode.Id)
+	}
+	return ids
 }
 
 // mayPull reports whether inode, which is nil unless it is owned, may start an automatic move to peer without a period of dominance.
