@@ -27,9 +27,10 @@ const (
 	maxListedEntries = 64 << 10
 
 	// The write lease is acquired for the minCreateRun-th create in a row, each within
-	// directoryIdleTimeout of the one before, and for the first in a new directory. After a recall
-	// it is not acquired for a time that doubles with each further recall.
+	// directoryIdleTimeout of the one before, and for the first within maxNewAge of the mount's own mkdir: rsync
+	// makes directories far ahead of their files. After a recall it is not acquired for a time that doubles with each further recall.
 	minCreateRun     = 3
+	maxNewAge        = time.Minute
 	minRecallBackoff = 2 * time.Second
 	maxRecallBackoff = 2 * time.Minute
 	// maxCreateRecords bounds the directories whose creates are remembered.
@@ -43,9 +44,10 @@ type createHistory struct {
 }
 
 type createRecord struct {
-	runLength              int
-	lastCreate, backoffEnd clock.Instant
-	backoff                time.Duration
+	// The next create before runEnd continues a run of runLength.
+	runLength          int
+	runEnd, backoffEnd clock.Instant
+	backoff            time.Duration
 }
 
 func (history *createHistory) getRecordLocked(directory uint64) *createRecord {
@@ -65,10 +67,10 @@ func (history *createHistory) recordCreate(directory uint64, now clock.Instant) 
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
 	record := history.getRecordLocked(directory)
-	if now.Sub(record.lastCreate) > directoryIdleTimeout {
+	if now > record.runEnd {
 		record.runLength = 0
 	}
-	record.runLength, record.lastCreate = record.runLength+1, now
+	record.runLength, record.runEnd = record.runLength+1, now.Add(directoryIdleTimeout)
 	return record.runLength >= minCreateRun && now >= record.backoffEnd
 }
 
@@ -78,7 +80,7 @@ func (history *createHistory) recordNewDirectory(directory uint64, now clock.Ins
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
 	record := history.getRecordLocked(directory)
-	record.runLength, record.lastCreate = minCreateRun-1, now
+	record.runLength, record.runEnd = minCreateRun-1, now.Add(maxNewAge)
 }
 
 func (history *createHistory) isInBackoff(directory uint64) bool {

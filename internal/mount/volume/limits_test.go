@@ -1,11 +1,13 @@
 package volume
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -39,6 +41,18 @@ func TestFirstCreateInOwnNewDirectoryIsBuffered(t *testing.T) {
 		defer func() { requireErrno(t, handle.Release(t.Context()), 0) }()
 		return stopTimer(handle).isPending()
 	})
+}
+
+func TestOnlyTheFirstCreateInANewDirectoryMayFollowAPause(t *testing.T) {
+	const pause = 10 * directoryIdleTimeout
+	var history createHistory
+	start := clock.Now()
+	history.recordNewDirectory(1, start)
+	history.recordNewDirectory(2, start)
+	acquires := []bool{history.recordCreate(1, start.Add(pause)), history.recordCreate(1, start.Add(2*pause)), history.recordCreate(2, start.Add(2*maxNewAge))}
+	if expected := []bool{true, false, false}; !slices.Equal(acquires, expected) {
+		t.Errorf("the first create, the second, and the first in an old directory acquire the write lease: %v, expected %v", acquires, expected)
+	}
 }
 
 func TestCreateIsNotBufferedBeyondTheEntryLimit(t *testing.T) {
