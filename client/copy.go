@@ -14,6 +14,13 @@ import (
 // must belong to one Client. They share the stored bytes, so nothing is transferred if the file's site has those. A long copy takes
 // several steps, each of which reads at one instant and writes at another. Like a write, it is saved by Sync or Close.
 func (file *File) CopyRange(source *File, sourceOffset, offset, length int64) (copiedLength int64, err error) {
+	if source.id == file.id { // A step can extend the file, and the next one must not copy those bytes.
+		info, err := source.Stat()
+		if err != nil {
+			return 0, err
+		}
+		length = min(length, max(info.Size()-sourceOffset, 0))
+	}
 	for copiedLength < length || length < 0 {
 		var stepLength int64
 		stepLength, err = file.shareRange(source, sourceOffset+copiedLength, offset+copiedLength, length-copiedLength)

@@ -43,3 +43,21 @@ func TestCopyRangeAndPunchHoleOfFragmentedFile(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyRangeWithinOneFileStopsAtItsEarlierEnd(t *testing.T) {
+	t.Parallel()
+	const size = 100_010
+	connected := dialSite(t, testcluster.Start(t, testcluster.Options{SiteCount: 1, ShardCount: 1}), 1)
+	content := bytes.Repeat([]byte{1}, size)
+	for _, test := range []struct{ offset, length int64 }{{2_000_000, 1_000_000}, {size, 1 << 30}} {
+		requireSuccess(t, connected.WriteFile(t.Context(), "/file", content, 0o644))
+		file := openFile(t, connected, "/file", os.O_RDWR)
+		if length, err := file.CopyRange(file, 0, test.offset, test.length); err != nil || length != size {
+			t.Fatalf("the copy %+v has %d bytes (%v), expected %d", test, length, err, size)
+		}
+		expected := slices.Concat(content, make([]byte, test.offset-size), content)
+		if actual, err := connected.ReadFile(t.Context(), "/file"); err != nil || !bytes.Equal(actual, expected) {
+			t.Errorf("after the copy %+v, the file has %d other bytes than the %d expected ones (%v)", test, len(actual), len(expected), err)
+		}
+	}
+}
