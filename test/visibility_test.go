@@ -164,7 +164,7 @@ func TestEvictionEndsLocksAndReachesASiteThatWasDown(t *testing.T) {
 	expectErrno(t, "mkdir of the evicted mount", os.Mkdir(run.GetPath("tokyo-1", "directory"), 0o755), syscall.EHOSTUNREACH)
 
 	harness.RequireNoError(t, run.ControlProcess(sim.KindNode, "tokyo-1", sim.ActionKill))
-	if result := evict("tokyo-2"); !result.IsPending || result.Site != "tokyo" {
+	if result := evict("tokyo-2", "--site", "tokyo"); !result.IsPending || result.Site != "tokyo" {
 		t.Errorf("the result is %+v, expected a pending eviction at tokyo", result)
 	}
 	harness.RequireNoError(t, run.ControlProcess(sim.KindNode, "tokyo-1", sim.ActionStart))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -48,10 +49,9 @@ func (client *Client) findEvictionTarget(list ClientList, target, siteName strin
 		matches = slices.DeleteFunc(matches, func(other ConnectedClient) bool { return other.Name != target })
 	}
 	if len(matches) == 0 {
-		if siteName == "" && len(list.Unreachable) != 1 {
-			return nil, fmt.Errorf("no connected client has the name, host, address, serial or mount ID %q; for any other, give the name of its certificate and --site", target)
-		} else if siteName == "" {
-			siteName = list.Unreachable[0].Site
+		if siteName == "" || net.ParseIP(target) != nil {
+			return nil, fmt.Errorf("no connected client of a reachable site has the name, host, address, serial or mount ID %q; "+
+				"for any other, give the name of its certificate and --site", target)
 		}
 		site, err := client.GetConfig().FindSiteNumber(siteName)
 		return &pb.Eviction{Site: site, Name: target}, err
