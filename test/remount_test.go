@@ -182,6 +182,24 @@ func TestCommandsOutlastTakeovers(t *testing.T) {
 	}
 }
 
+func TestSuccessorKeepsNoDirectoryOrDescriptorOfItsCaller(t *testing.T) {
+	run := startRemountRun(t)
+	directory := t.TempDir()
+	inherited, command := openTestFile(t, directory, os.O_RDONLY), run.newTakeoverCommand()
+	command.Dir, command.ExtraFiles = directory, []*os.File{nil, nil, inherited}
+	expectOutput(t, command, true, "")
+	run.readProcess()
+	links, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", run.process))
+	if err != nil || len(links) == 0 {
+		t.Fatalf("the new process has no descriptors (error %v)", err)
+	}
+	for _, link := range append(links, fmt.Sprintf("/proc/%d/cwd", run.process)) {
+		if target, _ := os.Readlink(link); target == directory { // The descriptor may have been closed.
+			t.Errorf("%s is %s", link, target)
+		}
+	}
+}
+
 func TestStalledSuccessorCannotCommit(t *testing.T) {
 	run := startRemountRun(t)
 	file := openTestFile(t, run.mountPoint+"/file", os.O_CREATE|os.O_WRONLY)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -103,6 +104,9 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 			return fmt.Errorf("--on-unreachable=wait: %w", err)
 		}
 	}
+	if err := leaveWorkingDirectory(&o.clusterPath, &o.certificatePath, &o.pidPath, &mountPoint); err != nil {
+		return err
+	}
 	o.reloadOnSignal(ctx, credentials, logger)
 	connection, err := session.Connect(config, credentials, logger)
 	if err != nil {
@@ -112,9 +116,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	if err := connection.CheckCluster(ctx); err != nil {
 		return err
 	}
-	if o.fuse.Source, err = filepath.Abs(o.clusterPath); err != nil {
-		return err
-	}
+	o.fuse.Source = o.clusterPath
 	if o.hasCachedReads {
 		o.fuse.Capabilities = fusefs.CachedReadCapabilities
 	}
@@ -124,6 +126,20 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	o.subdirectoryPath = filepath.Join("/", o.subdirectoryPath)
 	process := &mountProcess{mountOptions: o, mountPoint: mountPoint, credentials: credentials, connection: connection, logger: logger}
 	return process.runProcess(ctx)
+}
+
+// leaveWorkingDirectory first makes each path absolute that is not empty. A working directory keeps its file system
+// busy, and after a takeover that can be the process's own mount.
+func leaveWorkingDirectory(paths ...*string) (err error) {
+	for _, path := range paths {
+		if *path == "" {
+			continue
+		}
+		if *path, err = filepath.Abs(*path); err != nil {
+			return err
+		}
+	}
+	return os.Chdir("/")
 }
 
 func (o *mountOptions) checkPrivileges() error {

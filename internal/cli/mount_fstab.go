@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -77,6 +79,10 @@ func startBackgroundProcess(ctx context.Context, logPath string) error {
 		return err
 	}
 	defer reader.Close()
+	// A descriptor of the caller would keep its file system busy.
+	if err := unix.CloseRange(uint(syscall.Stderr)+1, math.MaxInt32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
+		return os.NewSyscallError("close_range", err)
+	}
 	process := exec.Command(program, os.Args[1:]...)
 	process.Env, process.SysProcAttr = append(os.Environ(), backgroundVariable+"=1"), &syscall.SysProcAttr{Setsid: true}
 	process.Stdout, process.Stderr, process.ExtraFiles = log, log, []*os.File{writer}

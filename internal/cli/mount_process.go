@@ -46,11 +46,7 @@ func (process *mountProcess) runProcess(ctx context.Context) (err error) {
 	if process.fixedSettings, err = process.listFixedSettings(); err != nil {
 		return fmt.Errorf("mount at %q: %w", process.mountPoint, err)
 	}
-	mountPoint, err := filepath.Abs(process.mountPoint)
-	if err != nil {
-		return err
-	}
-	process.connection.DescribeMount(mountPoint, getVersionInfo().Version, process.sampleActivity)
+	process.connection.DescribeMount(process.mountPoint, getVersionInfo().Version, process.sampleActivity)
 	registry := metrics.NewRegistry(process.credentials)
 	registry.MustRegister(metrics.Collector(func(sink metrics.Sink) {
 		if served := process.served.Load(); served != nil {

@@ -141,7 +141,7 @@ func (status *UpgradeStatus) findObstacles(ownLatest format.Version) {
 			}
 		}
 		for _, mount := range site.OlderMounts {
-			add("mount %q on %s at site %q knows formats up to %d: mount again with the new version", mount.Name, mount.Host, site.Name, mount.LatestFormat)
+			add("mount %q on %s at site %q knows formats up to %d: run \"mount --takeover\" there with the new version", mount.Name, mount.Host, site.Name, mount.LatestFormat)
 		}
 	}
 }
