@@ -98,6 +98,9 @@ A stored pin is current wherever it is, because the owner revokes all of them be
 The pin and the child need not be at one site: a shot that moves during the outage cannot pin its path. A lookup that nobody can answer is now refused a round trip later,
 so the refusal is remembered for 2 s. A peer searches its shards only for a directory that some site pins, or each refused lookup would occupy all shards of all sites.
 
+The price of having no lease was underestimated (bug 656). With two such directories and the default topology, 20 `cat` commands took 25.5 s instead of 0.02, also the second time and after the files had moved to the reader's site:
+the kernel asks for the lookup and for the permissions of each directory. A scene of 2,320 files would take 50 minutes. The third option above is the fix, and is not built.
+
 # Open files that are unlinked
 The first design had recall acknowledgements report open files. A mount can have a file open without a
 lease, if the file is contended or the lease was evicted, and then nobody asks it. Instead the mount
