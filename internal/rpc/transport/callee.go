@@ -86,17 +86,13 @@ func (conn *Conn) reserveRequestBytes(length int) (int64, error) {
 }
 
 func (conn *Conn) sendResponse(request header, response Payload, err error) {
-	next := frame{header: request, callWeight: getCallWeight(request.length)}
+	next := frame{header: request, Payload: response, callWeight: getCallWeight(request.length)}
 	next.kind, next.length = kindResponse, response.GetLength()
 	if err == nil && next.length > MaxPayloadLength {
 		err = newLengthError(next.length)
 	}
-	if err == nil {
-		next.Payload = response
-	} else {
-		response.Discard()
-		next.data = []byte(err.Error())
-		next.kind, next.length = kindError, len(next.data)
+	if err != nil {
+		next.replaceByError(err)
 	}
 	conn.sendFrame(next)
 }

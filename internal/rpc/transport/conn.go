@@ -122,6 +122,7 @@ func (conn *Conn) readFrames(stream *tls.Conn) error {
 			err = conn.receiveResponse(stream, head)
 		case kindCancel:
 			conn.callee.cancelCall(head.callID)
+			conn.writer.cancelResponse(head.callID)
 		case kindPing, kindAck:
 		}
 		if err != nil {

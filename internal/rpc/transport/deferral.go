@@ -6,9 +6,9 @@ import (
 )
 
 // SendDeferred is SendPayload for a periodic message, which waits up to maxDelay for others that it
-// can share a system call and a packet with. Messages that are not deferred may overtake it.
+// can share a system call and a packet with. It has no order relative to messages that are not deferred.
 func (conn *Conn) SendDeferred(service Service, payload Payload, maxDelay time.Duration) bool {
-	next := frame{header: header{kind: kindMessage, service: service, length: payload.GetLength()}, Payload: payload}
+	next := frame{header: header{kind: kindMessage, service: service, length: payload.GetLength()}, Payload: payload, isDeferred: maxDelay > 0}
 	if maxDelay == 0 || next.length > recordLength || conn.ctx.Err() != nil {
 		return conn.sendFrame(next)
 	}

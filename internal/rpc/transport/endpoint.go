@@ -8,6 +8,7 @@
 //   - Send never blocks. A message is delivered at most once, in order within its connection
 //     unless it is deferred.
 //   - Every queue is bounded: messages are dropped at the bound, and calls wait.
+//   - The bytes in flight to all mounts together are bounded. Long frames wait for that, and keep their connections alive.
 //   - A connection whose traffic stays unanswered for about 1.2 s plus two round trips is closed. A
 //     starved process waits longer. An idle connection exchanges a ping every 10 s.
 //   - A handler runs only for a peer whose certificate has one of the handler's roles.
@@ -70,6 +71,7 @@ type Endpoint struct {
 	handshakes      handshakeQueue
 	refusalLog      rate.Sometimes
 	deferrals       deferralTimer
+	sendGate        *sendGate
 	// starvationAllowance is the time.Duration that GetStarvationAllowance returns.
 	starvationAllowance atomic.Int64
 	latestFormat        format.Version
@@ -97,6 +99,7 @@ func NewEndpoint(credentials *pki.Credentials, logger *slog.Logger) *Endpoint {
 		conns:         map[*Conn]struct{}{},
 	}
 	endpoint.ctx, endpoint.cancel = context.WithCancel(context.Background())
+	endpoint.sendGate = newSendGate(clock.Now, func() { go endpoint.pollSendGate() })
 	endpoint.goroutines.Go(endpoint.monitorConnections)
 	return endpoint
 }

@@ -14,3 +14,12 @@ func (endpoint *Endpoint) TakeHandshakeSlots() (slotCount int) {
 	}
 	return slotCount
 }
+
+// FillSendGate makes all long frames to mounts wait until resume is called.
+func (endpoint *Endpoint) FillSendGate() (resume func()) {
+	gate := endpoint.sendGate
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	gate.flightBytes, gate.isPolling = maxFlightLimit, true
+	return gate.startPolling
+}

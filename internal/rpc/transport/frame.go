@@ -62,4 +62,21 @@ type frame struct {
 	Payload
 	// callWeight is the part of the peer's call window that this response returns.
 	callWeight int64
+	// isDeferred marks a periodic message, which never waits for the sendGate.
+	isDeferred bool
+}
+
+// getQueuedBytes returns what next counts towards maxQueuedBytes.
+func (next *frame) getQueuedBytes() int {
+	if next.kind != kindMessage {
+		return 0
+	}
+	return next.length + frameOverhead
+}
+
+// replaceByError releases the payload of a response.
+func (next *frame) replaceByError(err error) {
+	next.Discard()
+	next.Payload, next.data = Payload{}, []byte(err.Error())
+	next.kind, next.length = kindError, len(next.data)
 }

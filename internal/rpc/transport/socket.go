@@ -23,6 +23,8 @@ type socket struct {
 	hasReceived atomic.Bool
 	// lastRead is the clock.Instant of the latest read.
 	lastRead atomic.Int64
+	// writtenBytes is the length of the outgoing stream, with the handshake and the output buffer.
+	writtenBytes atomic.Int64
 	// isTurnToWrite is set by every read and cleared by the next frame, which is probably an answer
 	// that somebody waits for and not part of a burst.
 	isTurnToWrite atomic.Bool
@@ -81,6 +83,7 @@ func (s *socket) readDirectly(buffer []byte) (int, error) {
 
 // Write never blocks after the handshake.
 func (s *socket) Write(data []byte) (int, error) {
+	s.writtenBytes.Add(int64(len(data)))
 	if !s.isBuffering {
 		s.beforeHandshakeWrite()
 		return s.Conn.Write(data)

@@ -34,6 +34,7 @@ type writer struct {
 	// deferred waits for Endpoint.deferrals, or until it fills a record.
 	deferred      []frame
 	deferredBytes int
+	backlog       backlog
 
 	// encodeMutex is held while payloads are read, and never while blocked on the socket.
 	encodeMutex sync.Mutex
@@ -47,10 +48,14 @@ type writer struct {
 // enqueueFrame never blocks. It takes ownership of the payload, also when it returns false.
 func (w *writer) enqueueFrame(next frame) bool {
 	w.mutex.Lock()
-	if w.isClosed || (next.kind == kindMessage && w.queuedBytes >= maxQueuedBytes) {
+	if w.isClosed || (next.kind == kindMessage && w.queuedBytes+w.backlog.messageBytes >= maxQueuedBytes) {
 		w.mutex.Unlock()
 		next.Discard()
 		return false
+	}
+	if w.addToBacklogLocked(next) {
+		w.mutex.Unlock()
+		return true
 	}
 	wasIdle := !w.isRoleTaken
 	w.isRoleTaken = true
@@ -59,15 +64,24 @@ func (w *writer) enqueueFrame(next frame) bool {
 		w.writeDirectly([]frame{next})
 		return true
 	}
-	w.queue = append(w.queue, next)
-	if next.kind == kindMessage {
-		w.queuedBytes += next.length + frameOverhead
-	}
+	w.queueFrameLocked(next)
 	w.mutex.Unlock()
 	if wasIdle {
 		w.wakeup <- struct{}{}
 	}
 	return true
+}
+
+func (w *writer) queueFrameLocked(next frame) {
+	w.queue, w.queuedBytes = append(w.queue, next), w.queuedBytes+next.getQueuedBytes()
+}
+
+// startWriterLocked gives the write role to the writer goroutine unless it is taken. wakeup is then empty, so it never blocks.
+func (w *writer) startWriterLocked() {
+	if !w.isRoleTaken {
+		w.isRoleTaken = true
+		w.wakeup <- struct{}{}
+	}
 }
 
 // writeDirectly saves the switch to the writer goroutine, which takes over if the socket is full.
@@ -121,6 +135,7 @@ func (w *writer) drainQueue() {
 			w.spare = batch[:0]
 		}
 		w.lastWriteTime = time.Now()
+		w.advanceBacklogLocked()
 		isEmpty := len(w.queue) == 0
 		w.isRoleTaken = !isEmpty
 		w.mutex.Unlock()
@@ -133,6 +148,9 @@ func (w *writer) drainQueue() {
 func (w *writer) discardQueue() {
 	w.mutex.Lock()
 	queue := w.queue
+	for len(w.backlog.frames) > 0 {
+		queue = append(queue, w.backlog.takeFrame(0))
+	}
 	w.queue, w.isClosed = nil, true
 	w.mutex.Unlock()
 	for index := range queue {

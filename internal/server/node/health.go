@@ -98,7 +98,7 @@ func (monitor *healthMonitor) getConditions() health.Conditions {
 	}
 }
 
-// recordTransfers takes the total of the file data that the node has moved.
+// recordTransfers takes the total of the file data that the node has moved. Bytes that wait for its link count when they leave.
 func (monitor *healthMonitor) recordTransfers(totalBytes int64) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()

@@ -63,6 +63,7 @@ func (node *Node) collectReplicas(sink metrics.Sink) {
 	sink.AddGauge("site_map_version", "Version of the site map that the node acts on.", float64(node.watcher.GetMap().Version))
 	sink.AddGauge("mounts", "Connected mounts.", float64(node.router.mounts.getCount()))
 	sink.AddGauge("connections", "Open connections.", float64(node.endpoint.GetConnectionCount()))
+	sink.AddGauge("send_backlog_bytes", "Replies to mounts that wait for the node's link.", float64(node.endpoint.GetBacklogBytes()))
 }
 
 func (node *Node) collectExtents(sink metrics.Sink) {

@@ -93,7 +93,7 @@ func (node *Node) runMaintenance(ctx context.Context) {
 		node.router.dropExpired()
 		node.checkSpace()
 		node.health.measureLoss(node.endpoint)
-		node.health.recordTransfers(node.extents.GetTransferredBytes() + node.router.mountBytes.Load())
+		node.health.recordTransfers(node.extents.GetTransferredBytes() + node.router.mountBytes.Load() - node.endpoint.GetBacklogBytes())
 		select {
 		case <-node.mapOffered:
 		case <-time.After(clock.GetTickDelay(maintenanceInterval)):
