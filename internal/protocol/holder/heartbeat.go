@@ -99,8 +99,7 @@ func (shard *shard) scheduleHeartbeatLocked(current tick, round *heartbeatRound)
 	}
 	usage := shard.usage
 	shard.usage, shard.lastHeartbeat = nil, current.now
-	// Only the leader's own answer shows that it is working on the requests.
-	if len(shard.requests) > 0 || shard.session.isRelay() {
+	if shard.needsLeaderAnswerLocked(current.now) || shard.session.isRelay() {
 		heartbeat := shard.session.newHeartbeat(usage)
 		heartbeat.IsPeriodic = true
 		return heartbeat
@@ -110,11 +109,11 @@ func (shard *shard) scheduleHeartbeatLocked(current tick, round *heartbeatRound)
 }
 
 func (session *Session) receiveNodeRenewal(node uint32, message *pb.Message) {
+	now := session.env.Now()
 	lease.SplitNodeRenewal(message, func(number uint32, reply *pb.Reply) {
 		shard := session.getShardByNumber(number)
 		shard.mutex.Lock()
-		// The node renews also while the goroutine of the leader is blocked, which must not postpone a refusal.
-		isNewLeader := len(shard.requests) == 0 && shard.recordAnswerLocked(node, reply.Session)
+		isNewLeader := !shard.needsLeaderAnswerLocked(now) && shard.recordAnswerLocked(node, reply.Session)
 		shard.acceptReplyLocked(node, reply)
 		shard.mutex.Unlock()
 		if isNewLeader {

@@ -19,6 +19,10 @@ const (
 	// for a message that a node dropped.
 	minResendInterval = 250 * time.Millisecond
 	maxResendInterval = time.Second
+	// A replay has prefetches pending at all shards at once. At those intervals, a farm's repetitions would keep the nodes from
+	// finishing them. See journal/send-gate.md.
+	minPrefetchResendInterval = time.Second
+	maxPrefetchResendInterval = 8 * time.Second
 	// maxRedirectsPerTick keeps two nodes that name each other as the leader from causing a busy loop.
 	maxRedirectsPerTick = 3
 )
@@ -38,6 +42,10 @@ type shard struct {
 	// sessionNumber is the highest lease session seen. A node that names a lower one is deposed.
 	sessionNumber uint64
 	requests      map[uint64]*request
+	// awaitedCount counts the requests that are no prefetch.
+	awaitedCount int
+	// lastProgress is when the leader itself last replied, or when requests stopped being empty.
+	lastProgress clock.Instant
 	// lastAnsweredID is the highest request ID, also of a heartbeat, that was answered on the connection of the requests.
 	lastAnsweredID uint64
 	// silentSince is the time of the first message that was sent after a leader's latest answer, or 0.
@@ -82,6 +90,32 @@ type request struct {
 	barrierID uint64
 }
 
+// isPrefetch reports whether pending only fills a cache. The call that needs its fragments sends its own request.
+func (pending *request) isPrefetch() bool {
+	return pending.message.GetLoad() != nil && pending.message.Class > pb.Class_CLASS_DEMAND
+}
+
+func (pending *request) resetResendInterval() {
+	pending.resendInterval = minResendInterval
+	if pending.isPrefetch() {
+		pending.resendInterval = minPrefetchResendInterval
+	}
+}
+
+func (pending *request) increaseResendInterval() {
+	limit := maxResendInterval
+	if pending.isPrefetch() {
+		limit = maxPrefetchResendInterval
+	}
+	pending.resendInterval = min(2*pending.resendInterval, limit)
+}
+
+// needsLeaderAnswerLocked reports whether only the leader's own answer ends a silence. The node renews also while the goroutine
+// of the leader is blocked, which must not postpone a refusal. That of a prefetch may come later.
+func (shard *shard) needsLeaderAnswerLocked(now clock.Instant) bool {
+	return shard.awaitedCount > 0 || len(shard.requests) > 0 && now.Sub(shard.lastProgress) >= maxPrefetchResendInterval
+}
+
 func (shard *shard) recordSendLocked(pending *request, now clock.Instant) {
 	pending.resendAt, pending.barrierID = now.Add(pending.resendInterval), shard.session.lastRequestID.Load()
 }
@@ -113,10 +147,13 @@ func (shard *shard) sendTo(node uint32, to *pb.Address, message *pb.Message) {
 // mutation, it has been passed to lease.Cache.EndMutation when exchangeMessages returns.
 func (shard *shard) exchangeMessages(ctx context.Context, message *pb.Message) (*pb.Reply, error) {
 	message.RequestId = shard.session.lastRequestID.Add(1)
-	pending := &request{message: message, done: make(Event), resendInterval: minResendInterval}
+	pending := &request{message: message, done: make(Event)}
+	pending.resetResendInterval()
 	if leader, isAdmitted := shard.admitRequest(pending); isAdmitted {
 		shard.sendMessage(leader, message)
-		shard.session.startPolling()
+		if !pending.isPrefetch() {
+			shard.session.startPolling()
+		}
 	}
 	if err := shard.env.Wait(ctx, pending.done); err != nil && shard.cancelRequest(pending) {
 		return nil, err
@@ -168,6 +205,12 @@ func (shard *shard) admitRequest(pending *request) (leader uint32, isAdmitted bo
 	pending.admittedAt = now
 	shard.requestCount++
 	shard.recordSendLocked(pending, now)
+	if len(shard.requests) == 0 {
+		shard.lastProgress = now
+	}
+	if !pending.isPrefetch() {
+		shard.awaitedCount++
+	}
 	shard.requests[pending.message.RequestId] = pending
 	shard.expectAnswerLocked(now)
 	return shard.leader, true
@@ -181,6 +224,9 @@ func (shard *shard) expectAnswerLocked(now clock.Instant) {
 
 // removeRequestLocked takes a nil reply if the outcome is unknown.
 func (shard *shard) removeRequestLocked(pending *request, reply *pb.Reply) {
+	if shard.requests[pending.message.RequestId] != nil && !pending.isPrefetch() {
+		shard.awaitedCount--
+	}
 	delete(shard.requests, pending.message.RequestId)
 	if mutation := pending.message.GetMutation(); mutation != nil {
 		shard.cache.EndMutation(mutation, reply)
@@ -205,12 +251,13 @@ func (shard *shard) receiveReply(node uint32, message *pb.Message) {
 	}
 	requestID, reply := message.RequestId, message.GetReply()
 	if reply.Code == pb.Code_CODE_NOT_LEADER {
-		shard.followRedirect(node, reply.LeaderNode)
+		shard.followRedirect(node, reply.LeaderNode, requestID)
 		return
 	}
 	shard.session.recordLinks(reply)
 	shard.mutex.Lock()
 	isNewLeader := shard.recordAnswerLocked(node, reply.Session)
+	shard.lastProgress = shard.lastAnswer
 	if !message.IsPeriodic {
 		shard.lastAnsweredID = max(shard.lastAnsweredID, requestID)
 	}
@@ -266,9 +313,12 @@ func (shard *shard) recordAnswerLocked(node uint32, sessionNumber uint64) (isNew
 	return node != shard.leader
 }
 
-func (shard *shard) followRedirect(node, leader uint32) {
+func (shard *shard) followRedirect(node, leader uint32, requestID uint64) {
 	isKnown := shard.env.HasNode(leader)
 	shard.mutex.Lock()
+	if pending := shard.requests[requestID]; pending != nil && pending.isPrefetch() && node == shard.leader {
+		pending.barrierID = 0 // It is in no queue.
+	}
 	if leader == node && shard.silentSince != 0 { // It has won the election, and is still applying its log.
 		shard.leadership.RecordMessage(shard.silentSince, shard.env.Now())
 	} else if leader == 0 && node == shard.env.GetLeader(shard.number) {
@@ -291,11 +341,11 @@ func (shard *shard) switchLeader(node uint32) {
 	shard.leader = node
 	var messages []*pb.Message
 	for _, pending := range shard.listRequestsLocked() {
-		pending.resendInterval = minResendInterval
+		pending.resetResendInterval()
 		shard.recordSendLocked(pending, now)
 		messages = append(messages, pending.message)
 	}
-	if len(messages) > 0 || shard.isUnreachable {
+	if shard.awaitedCount > 0 || shard.isUnreachable {
 		messages = append(messages, shard.session.newHeartbeat(nil))
 	}
 	shard.mutex.Unlock()

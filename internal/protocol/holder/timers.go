@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// pollInterval is the period of the timers while a request is pending.
+	// pollInterval is the period of the timers while a request other than a prefetch is pending.
 	pollInterval = 100 * time.Millisecond
 	// searchDelay is the silence after which the periodic heartbeat goes to all replicas of the shard.
 	// A new leader announces itself, so searching more often would only add to an overload.
@@ -103,11 +103,11 @@ func (shard *shard) runTick(current tick, round *heartbeatRound) (usedBytes int)
 	if heartbeat := shard.scheduleHeartbeatLocked(current, round); heartbeat != nil {
 		messages = append(messages, heartbeat)
 	}
-	if len(shard.requests) > 0 {
+	hasAwaitedRequests := shard.awaitedCount > 0
+	if hasAwaitedRequests {
 		shard.session.isPolling.Store(true)
 	}
 	leader, relayNode, usedBytes := shard.leader, shard.runRelayTickLocked(current), shard.cache.GetUsedBytes()
-	hasRequests := len(shard.requests) > 0
 	shard.mutex.Unlock()
 
 	if relayNode != 0 {
@@ -122,7 +122,7 @@ func (shard *shard) runTick(current tick, round *heartbeatRound) (usedBytes int)
 		for _, node := range shard.env.ListVoters(shard.number) {
 			switch {
 			case node == leader:
-			case hasRequests || shard.session.isRelay():
+			case hasAwaitedRequests || shard.session.isRelay():
 				shard.sendMessage(node, shard.session.newHeartbeat(nil))
 			default:
 				round.addShard(node, shard.number, nil)
@@ -191,6 +191,9 @@ func (shard *shard) refuseOldRequestsLocked(now clock.Instant) {
 
 // listDueRequestsLocked returns the requests to repeat, and a heartbeat whose answer lets the others be repeated.
 func (shard *shard) listDueRequestsLocked(current tick) []*pb.Message {
+	if shard.awaitedCount == 0 && !current.isRenewalDue {
+		return nil
+	}
 	var messages []*pb.Message
 	needsBarrier := false
 	for _, pending := range shard.listRequestsLocked() {
@@ -198,8 +201,12 @@ func (shard *shard) listDueRequestsLocked(current tick) []*pb.Message {
 		case pending.resendAt > current.now:
 		case pending.barrierID != 0 && pending.barrierID >= shard.lastAnsweredID:
 			needsBarrier = true
+			if pending.isPrefetch() && current.isRenewalDue {
+				pending.increaseResendInterval()
+				pending.resendAt = current.now.Add(pending.resendInterval)
+			}
 		default:
-			pending.resendInterval = min(2*pending.resendInterval, maxResendInterval)
+			pending.increaseResendInterval()
 			shard.recordSendLocked(pending, current.now)
 			messages = append(messages, pending.message)
 		}

@@ -84,3 +84,55 @@ func TestOwnSitesFragmentsAreNotReloadedRightAfterAnOutage(t *testing.T) {
 		}
 	}
 }
+
+// startPrefetch returns the request of a Load, and where its result will be.
+func (site *fixture) startPrefetch() (request *pb.Message, outcome *readOutcome) {
+	outcome = new(readOutcome)
+	site.Go(func() {
+		_, outcome.err = site.session.Load(site.t.Context(), &pb.Load{Fragments: []uint64{testFile}}, pb.Class_CLASS_PREFETCH)
+	})
+	site.scheduler.Run()
+	return site.takeRequest(), outcome
+}
+
+// runNodeTick answers the heartbeats of a tick, those to the leader only with isLeaderRunning. It returns the messages to the leader.
+func (site *fixture) runNodeTick(isLeaderRunning bool) (leaderMessages []*pb.Message) {
+	site.runTick()
+	sent := site.sent
+	site.sent, site.lastReceipt = nil, site.Now()
+	for _, message := range sent {
+		if message.GetNodeHeartbeat() != nil {
+			renewal := &pb.NodeRenewal{Shards: []uint32{0}, Sessions: []uint64{0}, PeerSiteMasks: []uint32{0}}
+			site.deliverMessage(&pb.Message{From: &pb.Address{Site: testSite}, SentAtNs: message.SentAtNs, Body: &pb.Message_NodeRenewal{NodeRenewal: renewal}})
+			continue
+		}
+		if leaderMessages = append(leaderMessages, message); isLeaderRunning && message.GetHeartbeat() != nil {
+			site.deliverMessage(&pb.Message{RequestId: message.RequestId, IsPeriodic: message.IsPeriodic, Body: &pb.Message_Reply{Reply: new(pb.Reply)}})
+		}
+	}
+	return leaderMessages
+}
+
+func TestPendingPrefetchCostsItsLeaderFewMessages(t *testing.T) {
+	site := newFixture(t)
+	_, outcome := site.startPrefetch()
+	var messages []*pb.Message
+	for site.elapsed < 30*time.Second {
+		messages = append(messages, site.runNodeTick(true)...)
+	}
+	isRepeated := slices.ContainsFunc(messages, func(message *pb.Message) bool { return message.GetLoad() != nil })
+	if len(messages) > 10 || !isRepeated || outcome.err != nil {
+		t.Errorf("the leader got %d messages in 30 s (with a repetition: %t), and the load has the error %v; expected at most 10 with one, and none",
+			len(messages), isRepeated, outcome.err)
+	}
+}
+
+func TestPrefetchIsRefusedByABlockedLeader(t *testing.T) {
+	site := newFixture(t)
+	_, outcome := site.startPrefetch()
+	for limit := maxPrefetchResendInterval + outage.MaxOverloadWait + time.Second; outcome.err == nil; site.runNodeTick(false) {
+		if site.elapsed > limit {
+			t.Fatalf("the load is still pending after %v", limit)
+		}
+	}
+}
