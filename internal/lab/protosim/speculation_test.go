@@ -111,3 +111,32 @@ func TestLoadsOfAPushedSubtreeTakeOneRoundTrip(t *testing.T) {
 		}
 	})
 }
+
+func TestEqualLoadsShareOneRoundTripWithoutATaskEach(t *testing.T) {
+	const loadCount = 100
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
+		owner, far := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+		_, file := owner.createPopulated("source")
+		far.runTask(func() { far.readFragment(fragment.RootID, query{}) })
+		sim.runFor(2 * time.Second)
+		absent := fragment.NewID(1, 0, 1<<20, false)
+		duration := far.measureTask(func() {
+			far.scheduler.Go(func() {
+				far.scheduler.Sleep(longOneWayDelay)
+				if status := sim.getSite(2).groups[0].leader.leader.GetStatus(); status.RequestCount < loadCount || status.TaskCount > loadCount/2 {
+					sim.reportViolation("%d requests wait in %d tasks, expected %d in few", status.RequestCount, status.TaskCount, loadCount)
+				}
+			})
+			far.scheduler.RunAll(loadCount, func(int) {
+				load := &pb.Load{Fragments: []uint64{file, absent}, MaxContent: fragment.MaxInlineLength}
+				if reply := far.callShard(&pb.Message{Fragment: file, Body: &pb.Message_Load{Load: load}}); len(reply.Grants) != 1 {
+					sim.reportViolation("the load returned %v, expected the grant of one file", reply)
+				}
+			})
+		})
+		if duration >= 4*longOneWayDelay {
+			sim.reportViolation("%d loads took %v", loadCount, duration)
+		}
+	})
+}

@@ -66,6 +66,14 @@ func (leader *Leader) startRequest(request *pb.Message) {
 	}
 	leader.requests[key] = request
 	leader.table.RecordRequest(getHolder(from), leader.env.Now())
+	isMountLoad := from.Mount != 0 && request.GetLoad() != nil
+	isFollowing := isMountLoad && leader.siteCache.followRunningLoads(request.GetLoad(), func() { leader.startTask(key, request) })
+	if !isFollowing {
+		leader.startTask(key, request)
+	}
+}
+
+func (leader *Leader) startTask(key requestKey, request *pb.Message) {
 	leader.scheduler.Go(func() {
 		leader.waitForLeaderLease()
 		reply := leader.serveRequest(request)

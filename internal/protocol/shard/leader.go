@@ -111,7 +111,7 @@ type Config struct {
 
 // Status holds a Leader's gauges, and its counters since the start of the term.
 type Status struct {
-	SessionCount, LeaseCount, RequestCount int
+	SessionCount, LeaseCount, RequestCount, TaskCount int
 	// MovesInFlight counts the fragments that are being staged, released or delivered.
 	MovesInFlight int
 	// These parts of MovesInFlight are not yet staged, wait for a recall, and are released but not yet
@@ -191,7 +191,7 @@ func (leader *Leader) Stop() {
 func (leader *Leader) GetStatus() Status {
 	status := leader.status
 	status.SessionCount, status.LeaseCount = leader.table.GetCounts()
-	status.RequestCount, status.MovesInFlight = len(leader.requests), len(leader.moves)
+	status.RequestCount, status.TaskCount, status.MovesInFlight = len(leader.requests), leader.scheduler.GetTaskCount(), len(leader.moves)
 	status.MoveLogEnd = leader.view.GetMoveLogEnd()
 	for _, peer := range leader.peers.all {
 		status.PulledMoveCount += peer.pulledMoves

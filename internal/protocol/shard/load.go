@@ -15,6 +15,8 @@ type remoteLoad struct {
 	isFinished bool
 	finished   task.Signal
 	byteCount  int
+	// followers are called after its end, one per round of the leader. They must not wait.
+	followers []func()
 }
 
 // covers reports whether the load exists and asks for as much of a fragment as load does.
@@ -22,19 +24,56 @@ func (remote *remoteLoad) covers(load *pb.Load) bool {
 	return remote != nil && remote.request.MaxContent >= load.MaxContent && remote.request.MaxEntries >= load.MaxEntries
 }
 
+// splitMissing returns the running loads that bring fragments of load, and the remote fragments that none brings and the site lacks.
+func (proxy *siteCache) splitMissing(load *pb.Load) (running []*remoteLoad, missing []uint64) {
+	for _, id := range load.GetFragments() {
+		switch covering := proxy.loads[id]; {
+		case !proxy.isValidID(id) || proxy.isLoaded(id, load):
+		case !covering.covers(load):
+			missing = append(missing, id)
+		case !slices.Contains(running, covering):
+			running = append(running, covering)
+		}
+	}
+	return running, proxy.view.ListUnowned(missing)
+}
+
+// followRunningLoads reports whether load only has to wait for the loads of other requests, and then calls start after those.
+// A farm's mounts send the same loads at once, and a task for each would keep a hundred thousand stacks.
+func (proxy *siteCache) followRunningLoads(load *pb.Load, start func()) (isFollowing bool) {
+	isCovered := func(id uint64) bool { return proxy.loads[id].covers(load) }
+	if load.GetAvoidsWan() || load.GetPushedBytes() > 0 || len(load.GetFragments()) > lease.MaxLoadCount || !slices.ContainsFunc(load.GetFragments(), isCovered) {
+		return false
+	}
+	running, missing := proxy.splitMissing(load)
+	if len(running) == 0 || len(missing) > 0 {
+		return false
+	}
+	load.AvoidsWan = true // What those do not bring is not available.
+	callAfterLoads(running, start)
+	return true
+}
+
+func callAfterLoads(loads []*remoteLoad, function func()) {
+	if index := slices.IndexFunc(loads, func(load *remoteLoad) bool { return !load.isFinished }); index >= 0 {
+		loads[index].followers = append(loads[index].followers, func() { callAfterLoads(loads[index+1:], function) })
+	} else {
+		function()
+	}
+}
+
 // loadFromOwners returns when the site has asked for each remote fragment of load that it lacks, with the
 // size of the replies to its own requests. The requests of all mounts share the transfers. Up to restoredBytes
 // of the data come from the disk cache. A fragment that has moved is asked for once more, with isForwarded.
 func (proxy *siteCache) loadFromOwners(load *pb.Load, class pb.Class, restoredBytes int, isForwarded bool) (wanBytes int) {
-	var awaited []*remoteLoad
+	awaited, missing := proxy.splitMissing(load)
+	if isForwarded {
+		awaited = nil // Two forwarded loads could wait for each other.
+	}
 	bySite := map[uint32]*remoteLoad{}
-	missing := slices.DeleteFunc(slices.Clone(load.GetFragments()), func(id uint64) bool { return !proxy.isValidID(id) || proxy.isLoaded(id, load) })
-	for _, id := range proxy.view.ListUnowned(missing) {
-		if running := proxy.loads[id]; running.covers(load) {
-			if !isForwarded { // Two forwarded loads could wait for each other.
-				awaited = append(awaited, running)
-			}
-			continue
+	for _, id := range missing {
+		if proxy.loads[id].covers(load) {
+			continue // load names it twice.
 		}
 		site := proxy.locator.locateFragment(id).Site
 		if proxy.peers.getPeer(site) == nil || proxy.peers.isSuspect(site) {
@@ -109,6 +148,14 @@ func (proxy *siteCache) runRemoteLoad(running *remoteLoad, site uint32, class pb
 	}
 	running.isFinished = true
 	running.finished.Notify()
+	if len(running.followers) > 0 {
+		proxy.scheduler.Go(func() {
+			for _, follower := range running.followers {
+				proxy.scheduler.Yield()
+				follower()
+			}
+		})
+	}
 }
 
 // isLoaded reports whether the site has a lease on id, with the entries or the content that load asks for.

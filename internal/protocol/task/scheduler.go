@@ -60,6 +60,9 @@ func NewScheduler(now func() clock.Instant) *Scheduler { return &Scheduler{now: 
 // Now returns the time of the scheduler's clock.
 func (scheduler *Scheduler) Now() clock.Instant { return scheduler.now() }
 
+// GetTaskCount returns the number of tasks that have not ended.
+func (scheduler *Scheduler) GetTaskCount() int { return scheduler.all.Len() - len(scheduler.idle) }
+
 // Go starts function as a task after the tasks that are already runnable.
 func (scheduler *Scheduler) Go(function func()) {
 	var routine *coroutine
