@@ -96,6 +96,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [The CPU time of a small save](save-cost.md)
 - [Scale](scale.md)
 - [A farm on separate machines](farm-on-machines.md)
+- [A farm that fills the nodes' links, and its repeated prefetches](send-gate.md)
 - [Scheduled snapshots](protection.md)
 - [Sealed trees](sealed-trees.md)
 - [Seeded simulation](seeded-simulation.md)
