@@ -43,6 +43,20 @@ Those times to `EDQUOT` are from before the second of these two faults, which an
 | Above the limit, `cp new scene` emptied `scene`: the truncation was saved, and the new bytes counted as growth. | The `open` is refused. Letting the file regain its size would need a record that outlasts failovers and moves, and would still empty a file whose new version is larger. |
 | A move gave `EDQUOT` for 0.15 to 0.45 s at 75% of the quota, because the destination added its new total to the source's old one. | Each site counts with its lowest total of the last 2.5 s, which adds that time to the overshoot. Requiring the sum to stay above the limit would not do, since a long move counts some files twice all the time. |
 
+## The reports overloaded a starting site
+Each new leader started its streams at once: 65,280 calls for 256 shards, also in an empty cluster. On few cores they delayed the heartbeats, leaders stepped down, and their successors started again.
+An independent tester (a model) found that with the defaults of `init`; the tests use at most 64 shards. A leader now starts 8 streams at a time, and the next 8 when those are answered or after 0.5 s.
+
+`sim up --sites 3 --shards 256` on 3 cores, two runs each, alternately:
+
+| | Started after | First `usage` after | Nodes' CPU time and memory 5 s later |
+|---|---|---|---|
+| 10fae959, without totals | 1.8, 1.9 s | | under 1 s each, 0.97 GB |
+| All streams at once (eb53ffa8) | not within 70 s | | |
+| **8 at a time** | 3.3, 3.6 s | 6.3, 7.0 s | 18 s in all, 1.3 GB |
+
+The calls are as many as before, at about 90 µs each. Sending one message per pair of nodes would remove most, but a shard's leader does not know which shards share a node. That was not built.
+
 ## Costs
 - By calculation, about 300 bytes of a leader's memory for each directory, and 60 of a follower's.
 - A new leader exchanges a report with each shard of its site. A query asks each shard for its age.

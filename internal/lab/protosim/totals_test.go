@@ -71,3 +71,32 @@ func TestTreeTotalsAreExactAfterRandomFaults(t *testing.T) {
 		return nil
 	})
 }
+
+// The reports of new leaders must not grow with the square of the shard count while they are unanswered, as on a starved node.
+func TestNewLeadersStartFewStreamsUntilTheyAreAnswered(t *testing.T) {
+	const shardCount, maxStreamsPerLeader = 64, 24
+	runScenario(t, func(sim *simulation) {
+		sim.keepsTotals = true
+		sim.startCluster(topology{siteCount: 1, shardCount: shardCount})
+		mount := sim.startMount(1, largeCacheBytes)
+		mount.createPopulated("shot")
+		restart := crashSite(sim.sites[0])
+		streams := map[[2]uint32]bool{}
+		sim.network.isDropped = func(message *pb.Message) bool {
+			isReport := message.GetTotals().GetReport() != nil
+			if isReport {
+				streams[[2]uint32{message.From.Shard, message.To.Shard}] = true
+			}
+			return isReport
+		}
+		restart()
+		sim.waitUntil("a leader sends a report", 10*time.Second, func() bool { return len(streams) > 0 })
+		sim.runFor(1200 * time.Millisecond)
+		if len(streams) > shardCount*maxStreamsPerLeader {
+			sim.reportViolation("%d streams were started, expected at most %d", len(streams), shardCount*maxStreamsPerLeader)
+		}
+		sim.network.isDropped = nil
+		sim.runFor(3 * time.Second)
+		sim.checkTreeTotals()
+	})
+}

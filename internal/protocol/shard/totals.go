@@ -12,8 +12,14 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// reportPause separates two reports to one shard. It bounds the messages of a busy tree, and is its delay for each level.
-const reportPause = 100 * time.Millisecond
+const (
+	// reportPause separates two reports to one shard. It bounds the messages of a busy tree, and is its delay for each level.
+	reportPause = 100 * time.Millisecond
+	// A new leader starts a stream to each shard of its site. It starts streamBatchSize at a time, and the next ones once those are
+	// answered or after streamBatchTimeout. All at once, they would be the square of the shard count, and delay the heartbeats.
+	streamBatchSize    = 8
+	streamBatchTimeout = 500 * time.Millisecond
+)
 
 // totalsKeeper drives the treeusage.Rollup of a leader, and answers queries for totals.
 type totalsKeeper struct {
@@ -23,7 +29,7 @@ type totalsKeeper struct {
 	pins   *pinHolder
 	rollup *treeusage.Rollup
 
-	processLock task.Mutex
+	processLock, streamLock task.Mutex
 	// reportLocks is indexed by shard, and pollLocks by site.
 	reportLocks, pollLocks task.MutexMap[uint32]
 }
@@ -76,18 +82,67 @@ func (keeper *totalsKeeper) processChanges() {
 	}
 	for shard := range keeper.config.ShardCount {
 		if keeper.rollup.HasReport(shard) {
-			keeper.reportLocks.TryGo(keeper.scheduler, shard, func() { keeper.sendReports(shard) })
+			keeper.startReports(shard)
 		}
 	}
 }
 
-func (keeper *totalsKeeper) sendReports(shard uint32) {
-	for keeper.rollup.HasReport(shard) {
-		report := keeper.rollup.TakeReport(shard, keeper.env.Now())
-		reply := keeper.callTotals(&pb.Address{Site: keeper.config.Site, Shard: shard}, &pb.TotalsRequest{Kind: &pb.TotalsRequest_Report{Report: report}})
-		keeper.scheduler.Sleep(reportPause) // Until FinishReport, a query of the age finds these changes here too, so it cannot miss them in transit.
-		keeper.rollup.FinishReport(shard, report, reply.GetTotals().GetReceiver(), keeper.env.Now())
+func (keeper *totalsKeeper) startReports(shard uint32) {
+	if keeper.rollup.IsStreamStart(shard) {
+		keeper.streamLock.TryGo(keeper.scheduler, keeper.startStreams)
+	} else {
+		keeper.reportLocks.TryGo(keeper.scheduler, shard, func() { keeper.sendReports(shard, func() {}) })
 	}
+}
+
+// startStreams takes the shards in turn, so that those without a leader cannot keep the others waiting.
+func (keeper *totalsKeeper) startStreams() {
+	for shard := keeper.config.Shard; ; {
+		var answered task.Signal
+		unansweredCount := 0
+		for checkedCount := uint32(0); checkedCount < keeper.config.ShardCount && unansweredCount < streamBatchSize; checkedCount++ {
+			receiver := (shard + 1) % keeper.config.ShardCount
+			shard = receiver
+			if !keeper.rollup.IsStreamStart(receiver) || keeper.reportLocks.IsLocked(receiver) {
+				continue
+			}
+			unansweredCount++
+			keeper.reportLocks.TryGo(keeper.scheduler, receiver, func() {
+				keeper.sendReports(receiver, func() {
+					unansweredCount--
+					answered.Notify()
+				})
+			})
+		}
+		if unansweredCount == 0 {
+			return
+		}
+		for deadline := keeper.env.Now().Add(streamBatchTimeout); unansweredCount > 0 && keeper.env.Now() < deadline; {
+			keeper.scheduler.Wait(&answered, deadline)
+		}
+	}
+}
+
+// sendReports sends at least one report, and ends with its stream. onFirstReply follows the first call.
+func (keeper *totalsKeeper) sendReports(shard uint32, onFirstReply func()) {
+	keeper.sendReport(shard, onFirstReply)
+	for keeper.rollup.HasReport(shard) && !keeper.rollup.IsStreamStart(shard) {
+		keeper.sendReport(shard, func() {})
+	}
+	if keeper.rollup.IsStreamStart(shard) {
+		keeper.startReports(shard)
+	}
+}
+
+func (keeper *totalsKeeper) sendReport(shard uint32, onReply func()) {
+	report := keeper.rollup.TakeReport(shard, keeper.env.Now())
+	reply := keeper.callTotals(&pb.Address{Site: keeper.config.Site, Shard: shard}, &pb.TotalsRequest{Kind: &pb.TotalsRequest_Report{Report: report}})
+	onReply()
+	receiver := reply.GetTotals().GetReceiver()
+	if len(report.Entries) > 0 || receiver == nil {
+		keeper.scheduler.Sleep(reportPause) // Until FinishReport, a query of the age finds these changes here too, so it cannot miss them in transit.
+	}
+	keeper.rollup.FinishReport(shard, report, receiver, keeper.env.Now())
 }
 
 func (keeper *totalsKeeper) callTotals(to *pb.Address, request *pb.TotalsRequest) *pb.Reply {

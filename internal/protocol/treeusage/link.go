@@ -81,6 +81,11 @@ func (rollup *Rollup) HasReport(shard uint32) bool {
 	return shard != rollup.shard && rollup.isStarted && rollup.links[shard].hasReport()
 }
 
+// IsStreamStart reports whether TakeReport has the first report of a stream for shard.
+func (rollup *Rollup) IsStreamStart(shard uint32) bool {
+	return rollup.HasReport(shard) && rollup.links[shard].sequence == 0
+}
+
 // TakeReport returns the next report for shard. FinishReport must precede the next call for that shard.
 func (rollup *Rollup) TakeReport(shard uint32, now clock.Instant) *pb.TotalsReport {
 	link := &rollup.links[shard]
