@@ -46,6 +46,10 @@ func (w *writer) addToBacklogLocked(next frame) (isAdded bool) {
 	}
 	waiting.frames, waiting.messageBytes = append(waiting.frames, next), waiting.messageBytes+next.getQueuedBytes()
 	waiting.gate.backlogBytes.Add(int64(next.length))
+	if next.kind == kindResponse {
+		w.queueFrameLocked(frame{header: header{kind: kindAck, callID: next.callID}})
+		w.startWriterLocked()
+	}
 	return true
 }
 

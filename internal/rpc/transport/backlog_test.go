@@ -3,6 +3,7 @@ package transport_test
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,15 +12,6 @@ import (
 )
 
 const backlogPayloadLength = 1 << 20
-
-func (p *testPair) waitForBacklog() {
-	p.Helper()
-	for deadline := time.Now().Add(testTimeout); p.server.GetBacklogBytes() == 0; time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			p.Fatal("no connection waits for the send gate")
-		}
-	}
-}
 
 func TestHeartbeatsAndShortResponsesPassTheBacklog(t *testing.T) {
 	p, received := startPair(t), make(chan byte, 3)
@@ -49,8 +41,16 @@ func TestBacklogReleasesResponsesThatNobodyReads(t *testing.T) {
 		resume, conn := p.server.FillSendGate(), p.dialServer()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		go func() { _, _ = conn.Call(ctx, serviceCustom) }() // It fails in both cases.
-		p.waitForBacklog()
+		var isInBacklog atomic.Bool
+		go func() { _, _ = conn.Call(transport.WithBacklogFlag(ctx, &isInBacklog), serviceCustom) }() // It fails in both cases.
+		for deadline := time.Now().Add(testTimeout); !isInBacklog.Load(); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("the caller has not learnt that its response is in the backlog")
+			}
+		}
+		if backlogBytes := p.server.GetBacklogBytes(); backlogBytes != backlogPayloadLength {
+			t.Errorf("the backlog has %d bytes, expected %d", backlogBytes, backlogPayloadLength)
+		}
 		if isCancelled {
 			cancel()
 		} else {

@@ -47,6 +47,29 @@ type call struct {
 	done      chan struct{}
 	response  []byte
 	err       error
+	// isInBacklog is that of WithBacklogFlag, or nil.
+	isInBacklog *atomic.Bool
+}
+
+type backlogFlagKey struct{}
+
+// WithBacklogFlag returns a context whose call sets isInBacklog if its response is complete, and waits for the callee's link.
+func WithBacklogFlag(ctx context.Context, isInBacklog *atomic.Bool) context.Context {
+	return context.WithValue(ctx, backlogFlagKey{}, isInBacklog)
+}
+
+// GetBacklogFlag returns the argument of WithBacklogFlag, or nil.
+func GetBacklogFlag(ctx context.Context) *atomic.Bool {
+	isInBacklog, _ := ctx.Value(backlogFlagKey{}).(*atomic.Bool)
+	return isInBacklog
+}
+
+func (c *caller) reportBacklog(callID uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if pending := c.calls[callID]; pending != nil && pending.isInBacklog != nil {
+		pending.isInBacklog.Store(true)
+	}
 }
 
 // Call sends the concatenation of request and waits for the response, which the caller owns and may
@@ -64,7 +87,7 @@ func (conn *Conn) CallInto(ctx context.Context, service Service, buffer []byte, 
 	if head.length > MaxPayloadLength {
 		return nil, newLengthError(head.length)
 	}
-	pending := &call{weight: getCallWeight(head.length), buffer: buffer, done: make(chan struct{})}
+	pending := &call{weight: getCallWeight(head.length), buffer: buffer, done: make(chan struct{}), isInBacklog: GetBacklogFlag(ctx)}
 	if err := conn.caller.window.Acquire(ctx, pending.weight); err != nil {
 		return nil, err
 	}

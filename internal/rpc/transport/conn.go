@@ -123,7 +123,9 @@ func (conn *Conn) readFrames(stream *tls.Conn) error {
 		case kindCancel:
 			conn.callee.cancelCall(head.callID)
 			conn.writer.cancelResponse(head.callID)
-		case kindPing, kindAck:
+		case kindAck:
+			conn.caller.reportBacklog(head.callID)
+		case kindPing:
 		}
 		if err != nil {
 			return err

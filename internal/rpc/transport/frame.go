@@ -22,7 +22,8 @@ const (
 	kindError // A response whose payload is an error text.
 	kindCancel
 	kindPing
-	kindAck // The only kind that the receiver does not have to answer.
+	// kindAck is the only kind that the receiver does not have to answer. With a call ID, it states that the response is in the backlog.
+	kindAck
 )
 
 type header struct {

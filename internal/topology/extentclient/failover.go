@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
@@ -132,14 +133,18 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (exte
 	results, failures := make(chan nodeResult, len(nodes)), map[uint32]error{}
 	tickCount, startTime := 0, time.Now()
 	var latestWait time.Duration
+	// A response that waits for the latest node's link shows that its disk works. A second read would only lengthen the site's backlog.
+	var isInBacklog *atomic.Bool
 	for startedCount, shouldStart := 0, true; len(failures) < len(nodes); {
 		if err := client.checkOverdueRead(call, nodes); err != nil {
 			return extentrpc.Response{}, err
 		}
 		if shouldStart && startedCount < len(nodes) {
 			request := call.getRequest(len(failures) < startedCount)
+			isInBacklog = new(atomic.Bool)
+			callContext := transport.WithBacklogFlag(ctx, isInBacklog)
 			go func(node uint32) {
-				received, err := client.CallNode(ctx, node, call.lane, request, extentrpc.EncodeMessage(request, nil))
+				received, err := client.CallNode(callContext, node, call.lane, request, extentrpc.EncodeMessage(request, nil))
 				results <- nodeResult{node, received, err}
 			}(nodes[startedCount])
 			startedCount, latestWait = startedCount+1, 0
@@ -156,13 +161,13 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (exte
 			failures[result.node], shouldStart = result.err, isLatest
 		case <-ticker.C:
 			latestWait += tickInterval
-			if shouldStart = client.isStalled(call, nodes[startedCount-1:], latestWait); isBackground {
+			if shouldStart = client.isStalled(call, nodes[startedCount-1:], latestWait, isInBacklog.Load()); isBackground {
 				continue
 			}
 			client.probeNode(nodes[startedCount-1])
 			shouldStart = shouldStart || client.health.isSuspect(nodes[startedCount-1], pingTimeout)
 			tickCount++
-			isSlow := time.Duration(tickCount)*probeInterval >= client.health.getHedgeDelay()
+			isSlow := !isInBacklog.Load() && time.Duration(tickCount)*probeInterval >= client.health.getHedgeDelay()
 			if isSlow && startedCount == 1 && len(nodes) > 1 && !call.mayCrossWAN && client.slowDiskHedges.TryAcquire(1) {
 				defer client.slowDiskHedges.Release(1)
 				shouldStart = true
@@ -201,9 +206,10 @@ func (client *Client) checkOverdueRead(call failoverCall, nodes []uint32) error 
 
 // isStalled reports whether call, which has waited for nodes[0], should also ask nodes[1]. A node whose disk stalls
 // still answers pings. One that may be waiting for the WAN gets no timeout, because a slow link is no fault.
-func (client *Client) isStalled(call failoverCall, nodes []uint32, wait time.Duration) bool {
+func (client *Client) isStalled(call failoverCall, nodes []uint32, wait time.Duration, isInBacklog bool) bool {
 	isDegraded := client.config.Shards.IsDegraded
-	return len(nodes) > 1 && (wait >= stallCheckInterval && isDegraded(nodes[0]) && !isDegraded(nodes[1]) || !call.mayCrossWAN && wait >= stallTimeout)
+	isOverdue := !call.mayCrossWAN && !isInBacklog && wait >= stallTimeout
+	return len(nodes) > 1 && (wait >= stallCheckInterval && isDegraded(nodes[0]) && !isDegraded(nodes[1]) || isOverdue)
 }
 
 // isConfirmedRefusal reports whether err is an ErrUnreachable that the other voters would repeat. A node

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,6 +54,46 @@ func TestWaitingReadIsRefusedInTimeOnlyIfAllNodesFail(t *testing.T) {
 			if !errors.Is(err, expected) {
 				t.Errorf("with %d failed nodes the read returned %v, expected %v", failedCount, err, expected)
 			}
+		})
+	}
+}
+
+// congestedSite is a failingSite that counts the reads, and with hasBacklog reports that their responses are ready.
+type congestedSite struct {
+	failingSite
+	hasBacklog bool
+	readCount  *atomic.Int32
+}
+
+func (site congestedSite) CallNode(ctx context.Context, node uint32, lane transport.Lane, request ...[]byte) ([]byte, error) {
+	if lane != transport.LaneControl {
+		site.readCount.Add(1)
+		transport.GetBacklogFlag(ctx).Store(site.hasBacklog)
+	} else if time.Now().After(site.failureTime) {
+		<-ctx.Done() // The nodes are paused.
+		return nil, ctx.Err()
+	}
+	return site.failingSite.CallNode(ctx, node, lane, request...)
+}
+
+func TestReadInABacklogAsksNoOtherNodeWhileItsNodeRuns(t *testing.T) {
+	const pauseDelay = 10 * time.Second
+	for hasBacklog, expectedCount := range map[bool]int32{true: 1, false: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			site := congestedSite{failingSite{0, time.Now().Add(pauseDelay)}, hasBacklog, new(atomic.Int32)}
+			client := NewClient(ClientConfig{Site: 1, ShardCount: 1, Shards: site, LAN: site})
+			ctx, cancel := context.WithCancel(t.Context())
+			go func() { // No node answers, so it ends with ctx.
+				_ = client.ReadBlocks(ctx, &pb.Extent{Mount: 1, Sequence: 1, Length: 1, Site: 1}, block.Range{End: 1}, pb.Class_CLASS_DEMAND, func(block.Run) {})
+			}()
+			time.Sleep(pauseDelay)
+			runningCount := site.readCount.Load()
+			time.Sleep(replicaPingTimeout + 3*probeInterval)
+			if pausedCount := site.readCount.Load(); runningCount != expectedCount || pausedCount < 2 {
+				t.Errorf("with hasBacklog %t the read has asked %d nodes, and %d after their pause; expected %d, and at least 2", hasBacklog, runningCount, pausedCount, expectedCount)
+			}
+			cancel()
+			time.Sleep(pauseDelay) // The pings end.
 		})
 	}
 }
