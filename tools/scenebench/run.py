@@ -13,7 +13,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -29,12 +29,28 @@ WARM_ROUND_COUNT = 3
 SECOND_SEQUENCE_SHOT = 4
 # No name or attribute that the kernel has cached under a lease outlasts this pause.
 LEASE_SECONDS = 3
+# As in a render, the user who loads owns no file, and the mount's user owns none of the show. The kernel then also asks for ACLs.
+ARTIST_ID, RENDER_ID = 61000, 65534
 Json = dict[str, Any]
 
 
-def run_command(*arguments: object) -> str:
+def run_command(*arguments: object, user_id: int | None = None) -> str:
     command = [str(argument) for argument in arguments]
-    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True, timeout=TIMEOUT_SECONDS).stdout
+    identity: Json = {} if user_id is None else {"user": user_id, "group": user_id, "extra_groups": [], "cwd": "/"}
+    output: str = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True, timeout=TIMEOUT_SECONDS, **identity).stdout
+    return output
+
+
+def get_mount_cpu_seconds(directory: Path) -> float:
+    """Return the CPU time of all mount processes whose arguments name a file in directory."""
+    tick_count = 0
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):  # The process has exited.
+            arguments = (process / "cmdline").read_bytes().split(b"\0")
+            if arguments[1:2] == [b"mount"] and any(argument.startswith(bytes(directory)) for argument in arguments):
+                user_ticks, system_ticks = (process / "stat").read_text().rpartition(")")[2].split()[11:13]
+                tick_count += int(user_ticks) + int(system_ticks)
+    return tick_count / os.sysconf("SC_CLK_TCK")
 
 
 def copy_tree(source: Path, destination: Path) -> None:
@@ -70,24 +86,26 @@ class Benchmark:
         links = json.loads(self.run_sim("status", "--json"))["links"]
         return sum(link["bytes_a_to_b"] + link["bytes_b_to_a"] for link in links)
 
-    def run_script(self, name: str, *arguments: object) -> Json:
-        output = run_command(self.environment / "image/bin/python", "-B", SOURCE_DIRECTORY / name, *arguments)
+    def run_script(self, name: str, *arguments: object, user_id: int | None = None) -> Json:
+        output = run_command(self.environment / "image/bin/python", "-B", SOURCE_DIRECTORY / name, *arguments, user_id=user_id)
         report: Json = json.loads(output)
         return report
 
     def measure_case(self, name: str, operation: Callable[[], Json | str]) -> Json:
-        """Record the report of operation, its seconds and its WAN traffic. A load reports its own seconds."""
-        initial_wan_bytes, start_time = self.get_wan_bytes(), time.perf_counter()
+        """Record the report of operation, its seconds, its WAN traffic and the mounts' CPU time. A load reports its own seconds."""
+        initial_wan_bytes, initial_cpu_seconds, start_time = self.get_wan_bytes(), get_mount_cpu_seconds(self.directory), time.perf_counter()
         output = operation()
         report = output if isinstance(output, dict) else {}
         report["seconds"] = report.pop("total_seconds", round(time.perf_counter() - start_time, 3))
+        report["mount_cpu_seconds"] = round(get_mount_cpu_seconds(self.directory) - initial_cpu_seconds, 2)
         report["wan_mb"] = round((self.get_wan_bytes() - initial_wan_bytes) / 1e6, 1)
         self.results[name] = report
         print(f"{name}: {report['seconds']} s, {report['wan_mb']} MB of WAN traffic", file=sys.stderr)
         return report
 
     def load_shot(self, root: Path, shot_index: int) -> Json:
-        return self.run_script("usd_show.py", "load", root, "--shot", shot_index, "--texture-workers", self.texture_worker_count, "--json")
+        flags = ("--shot", shot_index, "--texture-workers", self.texture_worker_count, "--json")
+        return self.run_script("usd_show.py", "load", root, *flags, user_id=RENDER_ID)
 
     def measure_load(self, name: str, mount_name: str, shot_index: int) -> None:
         self.measure_loads(name, [self.get_root(mount_name)], shot_index)
@@ -119,7 +137,7 @@ class Benchmark:
             run_command("umount", mount_point)
 
     def measure_import(self, name: str, environment: Path) -> Json:
-        return self.measure_case(name, lambda: run_command(environment / "image/bin/python", "-B", "-c", IMPORT_STATEMENT))
+        return self.measure_case(name, lambda: run_command(environment / "image/bin/python", "-B", "-c", IMPORT_STATEMENT, user_id=RENDER_ID))
 
     @contextmanager
     def mount_minimal_server(self, source: Path) -> Iterator[None]:
@@ -146,9 +164,11 @@ class Benchmark:
 
     def create_show(self, seed: int, scale: float) -> None:
         """Write the library at london and the shots at vancouver, with the programs' own write patterns."""
+        self.get_root("local").mkdir()
+        os.chown(self.get_root("local"), ARTIST_ID, ARTIST_ID)
         for mount_name, part in (("local", "all"), ("vancouver-2", "shots"), ("london-2", "library")):
             flags = ("--part", part, "--seed", seed, "--scale", scale, "--json")
-            self.measure_case(f"generate_{part}", lambda: self.run_script("usd_show.py", "generate", self.get_root(mount_name), *flags))
+            self.measure_case(f"generate_{part}", lambda: self.run_script("usd_show.py", "generate", self.get_root(mount_name), *flags, user_id=ARTIST_ID))
 
     def measure_scene(self) -> None:
         self.measure_load("scene_local_disk", "local", 0)
@@ -253,7 +273,10 @@ def run_benchmark() -> None:
     parser.add_argument("--scale", type=float, default=1.0, help="1.0 is a library of 1,000 assets")
     parser.add_argument("--texture-workers", type=int, default=8, help="processes that read texture tiles in a scene load")
     arguments = parser.parse_args()
+    if os.geteuid() != 0:
+        parser.error("only root can run the programs as other users")
     with tempfile.TemporaryDirectory(prefix="scenebench-") as directory:
+        os.chmod(directory, 0o755)
         benchmark = Benchmark(arguments.program.resolve(), arguments.environment.resolve(), Path(directory), arguments.texture_workers)
         benchmark.run_sim("up", "--detach", "--sites", 3, "--mounts-per-site", 2)
         try:

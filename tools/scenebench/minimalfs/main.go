@@ -55,7 +55,7 @@ func serveDirectory(source, mountPoint string) error {
 	if _, err := table.addTree(source); err != nil {
 		return err
 	}
-	device, err := fusedev.Mount(mountPoint, fusedev.Options{Source: "minimalfs", Capabilities: capabilities})
+	device, err := fusedev.Mount(mountPoint, fusedev.Options{Source: "minimalfs", AllowOther: true, Capabilities: capabilities})
 	if err != nil {
 		return err
 	}
