@@ -66,7 +66,7 @@ In the source of 6.12, the first invalidation overwrites that mark. On 7.3 nothi
 | No `FUSE_POSIX_ACL` | No cost, but the kernel refuses what only an ACL grants. It is `-o noacl`. |
 | The same, and a wider mode in the replies to permission checks | Rejected: the kernel stores one mode for all callers, so `access` would be wrong and a concurrent `stat` would cause false refusals. |
 | Report the root without group bits | Rejected: `stat` would be wrong. An administrator can really remove them. |
-| Look the real root up below a synthetic one, and bind it to the mount point | Not built. It would remove the requests for the root, but needs root, and changes how a mount is attached, replaced and found: its root in `/proc/self/mountinfo` is then no longer `/`. |
+| Look the real root up below a synthetic one, and bind it to the mount point | Built later: [the hidden root](hidden-root.md). |
 | Let the threads that fetch attributes ahead fetch the ACL too | Not built. It would hide most of the remaining 7%, but none of the requests for the root. |
 
 Two counts of `test/testdata/counts.toml` rose. A trace of `chmod -R` on 111 inodes shows one more GETATTR for each file, 102 instead of 1.

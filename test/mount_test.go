@@ -135,6 +135,7 @@ func TestMountHelperCall(t *testing.T) {
 	expectOutput(t, callHelper(certificate+",ro,block_cache_mib=64"), true, "")
 	expectErrno(t, "mkdir in a read-only mount", os.Mkdir(fixture.getPath("directory"), 0o755), syscall.EROFS)
 	expectOutput(t, callHelper(certificate), false, "already mounted")
+	expectOutput(t, callHelper(certificate+",ro,block_cache_mib=64"), true, "") // "mount -a" repeats the call.
 }
 
 func TestCommandsResolvePaths(t *testing.T) {

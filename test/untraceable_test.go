@@ -74,10 +74,11 @@ func TestOpenIsRefusedOnceTheMountHasLostItsRoot(t *testing.T) {
 	harness.RequireNoError(t, os.WriteFile(first.getPath("scene"), nil, 0o644))
 	root := int(openTestFile(t, second.mountPoint, os.O_RDONLY).Fd())
 	var status unix.Stat_t
+	rootPath := second.listMounts()[0].Root
 	harness.RequireNoError(t, errors.Join(unix.Fstat(root, &status), second.detachMount()))
 	// A mount namespace that a concurrent test has created has a copy of the mount, through which that still reaches its root.
 	harness.WaitUntil(t, "no mount namespace shows the root", func() error {
-		for path := range procfs.IterateRootPaths(int(unix.Major(status.Dev)), int(unix.Minor(status.Dev))) {
+		for path := range procfs.IterateRootPaths(int(unix.Major(status.Dev)), int(unix.Minor(status.Dev)), rootPath) {
 			return fmt.Errorf("%s shows it", path)
 		}
 		return nil

@@ -24,6 +24,8 @@ const (
 	backgroundVariable = "ROAMFS_MOUNT_BACKGROUND"
 	startupDescriptor  = 3
 	startupSuccess     = "mounted"
+	// helperFlag states that mount(8) runs the command.
+	helperFlag = "mount-helper"
 )
 
 // ignoredMountOptions concern only mount(8) and systemd, or are always in effect.
@@ -38,7 +40,7 @@ func translateMountHelperCall(arguments []string) []string {
 	if optionIndex < 2 || optionIndex+1 == len(arguments) || !strings.Contains(arguments[0], "/") {
 		return arguments
 	}
-	return []string{"mount", "--background", "--cluster", arguments[0], "-o", arguments[optionIndex+1], "--", arguments[1]}
+	return []string{"mount", "--background", "--" + helperFlag, "--cluster", arguments[0], "-o", arguments[optionIndex+1], "--", arguments[1]}
 }
 
 // applyOptionList sets the flags that -o names, and passes the remaining options to the kernel.

@@ -61,7 +61,8 @@ func receiveMountPoint(connection *net.UnixConn) (mountPoint *os.File, rest io.R
 }
 
 // readMountView returns the mount of mountPoint, which process has sent to the server that listens at socketName.
-func readMountView(mountPoint *os.File, process procfs.Thread, socketName string) (view mountView, err error) {
+// rootPath is Server.RootPath.
+func readMountView(mountPoint *os.File, process procfs.Thread, socketName, rootPath string) (view mountView, err error) {
 	var status unix.Statx_t
 	description, err := os.ReadFile(fmt.Sprintf("/proc/self/fdinfo/%d", mountPoint.Fd()))
 	if err == nil {
@@ -81,14 +82,14 @@ func readMountView(mountPoint *os.File, process procfs.Thread, socketName string
 		return view, errors.Join(fmt.Errorf("the command's mount point has changed: %w", syscall.ESTALE), err)
 	}
 	mount := mounts[index]
-	view.mountPoint, view.root = mount.Mountpoint, mount.Root
+	view.mountPoint, view.root = mount.Mountpoint, filepath.Join("/", strings.TrimPrefix(mount.Root, rootPath))
 	view.isReadOnly = slices.Contains(strings.Split(mount.Options+","+mount.VFSOptions, ","), "ro")
 	for _, nested := range mounts {
 		if nested.Parent == mount.ID && nested.ID != mount.ID {
-			view.nestedPaths = append(view.nestedPaths, filepath.Join(mount.Root, strings.TrimPrefix(nested.Mountpoint, mount.Mountpoint)))
+			view.nestedPaths = append(view.nestedPaths, filepath.Join(view.root, strings.TrimPrefix(nested.Mountpoint, mount.Mountpoint)))
 		}
 	}
-	if mount.Root != "/" {
+	if view.root != "/" {
 		err = os.NewSyscallError("statx", unix.Statx(int(mountPoint.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status))
 		view.rootID = status.Ino
 	}

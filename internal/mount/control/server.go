@@ -39,6 +39,8 @@ type Server struct {
 	HasRootSquash bool
 	// Subdirectory must be set before Serve if the mount may not show the root.
 	Subdirectory Subdirectory
+	// RootPath must be set before Serve if /proc/PID/mountinfo has another path than "/" for that directory.
+	RootPath string
 	// Handovers, if set before Serve, has further connections.
 	Handovers Handovers
 	// GetRequiredFormat, which may be replaced before Serve, returns the format that a command must know. An older "fsck" would misread stored state.
@@ -251,7 +253,7 @@ func (server *Server) receiveRequest(connection *net.UnixConn, call *Call, proce
 	case mountPoint == nil:
 		err = fmt.Errorf("the command has sent no descriptor of the mount point: %w", syscall.EACCES)
 	default:
-		call.mount, err = readMountView(mountPoint, process, server.socketName)
+		call.mount, err = readMountView(mountPoint, process, server.socketName, server.RootPath)
 		call.mount.prependSubdirectory(server.Subdirectory)
 	}
 	switch caller := call.Caller; {

@@ -60,6 +60,8 @@ type Device struct {
 	mountPoint string
 	// isReplacement states that mountPoint had a dead mount.
 	isReplacement bool
+	// hasHiddenRoot states that mountPoint shows a child of the kernel's root (hiddenroot.go).
+	hasHiddenRoot bool
 	// major and minor are the device number of the mount.
 	major, minor int
 	// capabilities is the result of the INIT exchange.
@@ -99,12 +101,8 @@ func Mount(mountPoint string, options Options) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	attach := attachMountPoint
-	if hasDeadMount {
-		attach = replaceDeadMount
-	}
 	restorePageLimit := raisePageLimit(pageLimitPath)
-	descriptor, err := attach(mountPoint, options, flags)
+	descriptor, hiddenMount, err := createConnection(mountPoint, hasDeadMount, options, flags)
 	pageLimit := readPageLimit(pageLimitPath)
 	restorePageLimit()
 	if err != nil {
@@ -112,10 +110,34 @@ func Mount(mountPoint string, options Options) (*Device, error) {
 	}
 	// descriptor is still blocking, so NewFile keeps it out of the runtime's epoll set.
 	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint, isReplacement: hasDeadMount, pageLimit: pageLimit}
-	if err := device.initializeConnection(options); err != nil {
-		return nil, errors.Join(err, device.CancelMount())
+	if hiddenMount == noMount {
+		if err := device.initializeConnection(options); err != nil {
+			return nil, errors.Join(err, device.CancelMount())
+		}
+		return device, nil
+	}
+	defer func() { _ = unix.Close(hiddenMount) }() // An O_PATH descriptor has nothing to flush.
+	if err := device.attachVisibleRoot(hiddenMount, options); err != nil {
+		return nil, errors.Join(err, device.Close())
 	}
 	return device, nil
+}
+
+const noMount = -1
+
+// createConnection returns the descriptor of the device. Unless hiddenMount is noMount, it has not changed the mount point.
+func createConnection(mountPoint string, hasDeadMount bool, options Options, flags uintptr) (descriptor, hiddenMount int, err error) {
+	if options.Capabilities&fuse.CAP_POSIX_ACL != 0 && os.Geteuid() == 0 {
+		if hiddenMount, descriptor, err = createCloneableMount(options, flags); err == nil {
+			return descriptor, hiddenMount, nil
+		}
+	}
+	attach := attachMountPoint
+	if hasDeadMount {
+		attach = replaceDeadMount
+	}
+	descriptor, err = attach(mountPoint, options, flags)
+	return descriptor, noMount, err
 }
 
 func (device *Device) initializeConnection(options Options) error {
@@ -124,6 +146,10 @@ func (device *Device) initializeConnection(options Options) error {
 		return err
 	}
 	device.major, device.minor = mount.Major, mount.Minor
+	return device.answerInit(options)
+}
+
+func (device *Device) answerInit(options Options) error {
 	message := make([]byte, inputBufferSize)
 	if _, err := device.file.Read(message); err != nil {
 		return fmt.Errorf("receive FUSE_INIT: %w", err)
@@ -133,7 +159,7 @@ func (device *Device) initializeConnection(options Options) error {
 		return fmt.Errorf("the kernel has FUSE %d.%d, but %d.%d (Linux 4.20) is required", offer.Major, offer.Minor, majorVersion, minMinorVersion)
 	}
 	device.capabilities = offer.Flags64() & (options.Capabilities | fuse.CAP_INIT_EXT | fuse.CAP_BIG_WRITES | fuse.CAP_MAX_PAGES | fuse.CAP_HAS_EXPIRE_ONLY)
-	err = device.writeMessage(0, offer.Unique, getBytes(&fuse.InitOut{
+	err := device.writeMessage(0, offer.Unique, getBytes(&fuse.InitOut{
 		Major: majorVersion, Minor: min(offer.Minor, ownMinorVersion),
 		Flags: uint32(device.capabilities), Flags2: uint32(device.capabilities >> 32),
 		MaxReadAhead: offer.MaxReadAhead, MaxWrite: MaxTransferSize, MaxPages: uint16(device.pageLimit),
@@ -226,15 +252,17 @@ func (device *Device) Close() error {
 
 // writeMessage sends a reply or, if unique is 0, a notification. After Close, it returns os.ErrClosed.
 func (device *Device) writeMessage(status int32, unique uint64, parts ...[]byte) error {
+	return device.useDescriptor(func(descriptor int) error { return writeMessageTo(descriptor, status, unique, parts...) })
+}
+
+func writeMessageTo(descriptor int, status int32, unique uint64, parts ...[]byte) error {
 	header := fuse.OutHeader{Status: status, Unique: unique}
 	parts = append([][]byte{getBytes(&header)}, parts...)
 	for _, part := range parts {
 		header.Length += uint32(len(part))
 	}
-	return device.useDescriptor(func(descriptor int) error {
-		_, err := unix.Writev(descriptor, parts)
-		return err
-	})
+	_, err := unix.Writev(descriptor, parts)
+	return err
 }
 
 // useDescriptor keeps the descriptor open during use. After Close, it returns os.ErrClosed.

@@ -116,7 +116,7 @@ func (device *Device) HasRoot() bool {
 func (device *Device) useRoot(use func(root int) error) error {
 	root, isOpen := device.openRoot(device.mountPoint)
 	if !isOpen {
-		for path := range procfs.IterateRootPaths(device.major, device.minor) {
+		for path := range procfs.IterateRootPaths(device.major, device.minor, device.GetRootPath()) {
 			if root, isOpen = device.openRoot(path); isOpen {
 				break
 			}

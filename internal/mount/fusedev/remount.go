@@ -129,6 +129,7 @@ func (device *Device) servePostponed() {
 func (device *Device) GetSettings() *pb.DeviceSettings {
 	return &pb.DeviceSettings{
 		MountPoint: []byte(device.mountPoint), Major: uint32(device.major), Minor: uint32(device.minor), Capabilities: device.capabilities, PageLimit: uint32(device.pageLimit),
+		HasHiddenRoot: device.hasHiddenRoot,
 	}
 }
 
@@ -146,6 +147,7 @@ func Inherit(settings *pb.DeviceSettings, descriptor int) (*Device, error) {
 	device := &Device{
 		file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: string(settings.GetMountPoint()), isReplacement: true,
 		major: int(settings.GetMajor()), minor: int(settings.GetMinor()), capabilities: settings.GetCapabilities(), pageLimit: int(settings.GetPageLimit()),
+		hasHiddenRoot: settings.GetHasHiddenRoot(),
 	}
 	if err := device.openClones(); err != nil {
 		return nil, errors.Join(err, device.Close())

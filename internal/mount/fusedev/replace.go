@@ -28,6 +28,21 @@ func IsDead(mountPoint string) bool {
 	return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
 }
 
+// IsServed reports whether mountPoint shows a mount that has the Source and the Flags of options, and its process. It blocks while that is paused.
+func IsServed(mountPoint string, options Options) bool {
+	mountPoint, expectedFlags, err := DescribeMount(mountPoint, options)
+	if err != nil {
+		return false
+	}
+	mount, err := findMount(mountPoint)
+	if err != nil {
+		return false
+	}
+	flags := slices.DeleteFunc(strings.Split(mount.Options, ","), func(name string) bool { return !mountFlags[name].isSet })
+	slices.Sort(flags)
+	return mount.Source == options.Source && slices.Equal(flags, expectedFlags) && !IsDead(mountPoint)
+}
+
 // replaceDeadMount is attachMountPoint for a mount point that has a dead mount.
 func replaceDeadMount(mountPoint string, options Options, flags uintptr) (int, error) {
 	if os.Geteuid() != 0 {
@@ -37,19 +52,31 @@ func replaceDeadMount(mountPoint string, options Options, flags uintptr) (int, e
 		}
 		return attachMountPoint(mountPoint, options, flags)
 	}
-	if err := detachUpperMounts(mountPoint); err != nil {
-		return 0, err
+	descriptor := -1
+	err := replaceAsRoot(mountPoint, func() (err error) {
+		descriptor, err = attachBeneath(mountPoint, options, flags)
+		return err
+	}, func() (err error) {
+		descriptor, err = attachMountPoint(mountPoint, options, flags)
+		return err
+	})
+	if err != nil && descriptor > 0 {
+		err = errors.Join(err, unix.Close(descriptor))
 	}
-	descriptor, err := attachBeneath(mountPoint, options, flags)
-	if err != nil {
+	return descriptor, err
+}
+
+// replaceAsRoot puts a mount in the place of the dead one at mountPoint, with one of the two functions.
+func replaceAsRoot(mountPoint string, attachBeneath, attachOnTop func() error) error {
+	if err := detachUpperMounts(mountPoint); err != nil {
+		return err
+	}
+	if attachBeneath() != nil {
 		// Linux before 6.5 cannot mount beneath another mount, and later versions refuse that under some kinds of propagation. The
 		// dead mount then stays below the new one. The next replacement detaches the upper one, so there are never more than two.
-		return attachMountPoint(mountPoint, options, flags)
+		return attachOnTop()
 	}
-	if err := DetachMountPoint(mountPoint); err != nil {
-		return 0, errors.Join(err, unix.Close(descriptor))
-	}
-	return descriptor, nil
+	return DetachMountPoint(mountPoint)
 }
 
 // detachUpperMounts leaves only the lowest of the roamfs mounts that cover each other at mountPoint.
@@ -71,28 +98,39 @@ func detachUpperMounts(mountPoint string) error {
 
 // attachBeneath mounts between the directory mountPoint and the mount that covers it, and returns the descriptor of the device.
 func attachBeneath(mountPoint string, options Options, flags uintptr) (int, error) {
-	configuration, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
-	if err != nil {
-		return 0, os.NewSyscallError("fsopen", err)
-	}
-	defer func() { _ = unix.Close(configuration) }() // It has nothing to flush.
-	descriptor, err := openDevice()
+	mount, descriptor, err := createMount(options, flags)
 	if err != nil {
 		return 0, err
 	}
-	mount, err := createMount(configuration, descriptor, options, flags)
-	if err == nil {
-		defer func() { _ = unix.Close(mount) }() // It has nothing to flush.
-		err = os.NewSyscallError("move_mount", unix.MoveMount(mount, "", unix.AT_FDCWD, mountPoint, unix.MOVE_MOUNT_F_EMPTY_PATH|moveMountBeneath))
-	}
-	if err != nil {
+	defer func() { _ = unix.Close(mount) }() // It has nothing to flush.
+	if err := moveMount(mount, mountPoint, moveMountBeneath); err != nil {
 		return 0, errors.Join(err, unix.Close(descriptor))
 	}
 	return descriptor, nil
 }
 
-// createMount returns a mount of the device descriptor that has no mount point. configuration is from fsopen(2).
-func createMount(configuration, descriptor int, options Options, flags uintptr) (int, error) {
+func moveMount(mount int, mountPoint string, moveFlags int) error {
+	return os.NewSyscallError("move_mount", unix.MoveMount(mount, "", unix.AT_FDCWD, mountPoint, unix.MOVE_MOUNT_F_EMPTY_PATH|moveFlags))
+}
+
+// createMount returns a mount that has no mount point, and the descriptor of its device.
+func createMount(options Options, flags uintptr) (mount, descriptor int, err error) {
+	configuration, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return 0, 0, os.NewSyscallError("fsopen", err)
+	}
+	defer func() { _ = unix.Close(configuration) }() // It has nothing to flush.
+	if descriptor, err = openDevice(); err != nil {
+		return 0, 0, err
+	}
+	if mount, err = configureMount(configuration, descriptor, options, flags); err != nil {
+		return 0, 0, errors.Join(err, unix.Close(descriptor))
+	}
+	return mount, descriptor, nil
+}
+
+// configureMount returns a mount of the device descriptor. configuration is from fsopen(2).
+func configureMount(configuration, descriptor int, options Options, flags uintptr) (int, error) {
 	parameters := append(strings.Split(formatRootData(options, descriptor), ","), "subtype="+subtype, "source="+options.Source)
 	if flags&unix.MS_RDONLY != 0 {
 		parameters = append(parameters, "ro")

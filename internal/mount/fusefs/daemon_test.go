@@ -127,6 +127,7 @@ func runDaemon(mountPoint string) error {
 	mount.WaitsForHeal = os.Getenv(waitVariable) != ""
 	daemon := &Daemon{Device: mount.device, isDelayed: make(chan struct{}, 1), isReleased: make(chan struct{}, 1)}
 	mount.cache = kernelcache.New(daemon, slog.Default())
+	mount.SetRoot(fragment.RootID)
 	mount.createLookahead()
 	if err := mount.startWatchdog(mountPoint, false); err != nil {
 		return err

@@ -119,7 +119,7 @@ func (fs *fileSystem) readDirectory(request request) error {
 // listDirectory gives a sealed root its current parent. Its manifest has the one that it was sealed under.
 func (fs *fileSystem) listDirectory(request request) (volume.Listing, error) {
 	listing, err := fs.backend.ListDirectory(request.getReadContext(), request.id)
-	if request.NodeId == fuse.FUSE_ROOT_ID {
+	if request.NodeId == fs.device.GetRootNodeID() {
 		listing.Parent = request.id
 		return listing, err
 	}

@@ -125,7 +125,7 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 		allowsUntraceableCallers: mount.AllowsUntraceableCallers, untraceableLogs: rate.Sometimes{Interval: time.Second},
 		retries:    retryTracker{retries: map[uint32]retry{}},
 		mappings:   writeback.New(pageCache{mount.cache, mount.device}, writeback.DefaultMaxQueuedBytes),
-		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(), journals: newJournalChecks(),
+		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(mount.device.GetRootNodeID()), journals: newJournalChecks(),
 	}
 	if fs.gate.openGate(); mount.WaitsForHeal {
 		fs.waits = new(healWaits)

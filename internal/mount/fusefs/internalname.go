@@ -37,6 +37,7 @@ const (
 // That lookup holds its directory's lock while it waits for a READ, which may need another one. So the names
 // are in an unlisted directory, whose lock no mutation and no notification ever waits for.
 type internalNames struct {
+	rootNodeID uint64
 	// directoryName, in the root, is random, so no application uses it.
 	directoryName string
 	count         atomic.Uint64
@@ -50,8 +51,8 @@ type internalNames struct {
 	threads sync.Map
 }
 
-func newInternalNames() *internalNames {
-	names := &internalNames{directoryName: ".roamfs-" + rand.Text()}
+func newInternalNames(rootNodeID uint64) *internalNames {
+	names := &internalNames{rootNodeID: rootNodeID, directoryName: ".roamfs-" + rand.Text()}
 	names.placeholders, _ = lru.New[uint64, func(request) error](maxPlaceholderCount) // It fails only for a size below 1.
 	return names
 }
@@ -89,7 +90,7 @@ func (names *internalNames) openDirectory(rootPath string, flags int) (descripto
 
 // isRootSearch reports whether request is the permission check of the root in a path walk to the directory.
 func (names *internalNames) isRootSearch(request request) bool {
-	return request.Opcode == fusedev.OpGetattr && request.NodeId == fuse.FUSE_ROOT_ID && names.isRegistered(request.Pid)
+	return request.Opcode == fusedev.OpGetattr && request.NodeId == names.rootNodeID && names.isRegistered(request.Pid)
 }
 
 func (names *internalNames) isRegistered(thread uint32) bool {
@@ -101,11 +102,11 @@ func (names *internalNames) isRegistered(thread uint32) bool {
 // It ignores the concurrent replies to other callers too, so this must not run while the root's owner answers.
 func (fs *fileSystem) serveRootSearch(request request) error {
 	fusedev.NewOutput[fuse.AttrOut](request.Request).Attr = fuse.Attr{Ino: request.id, Mode: syscall.S_IFDIR, Nlink: 2}
-	return fs.device.InvalidateAttributes(fuse.FUSE_ROOT_ID)
+	return fs.device.InvalidateAttributes(request.NodeId)
 }
 
 func (names *internalNames) isInternal(request request) bool {
-	if request.Opcode != fusedev.OpLookup || request.NodeId != fuse.FUSE_ROOT_ID {
+	if request.Opcode != fusedev.OpLookup || request.NodeId != names.rootNodeID {
 		return fragment.GetHome(request.NodeId) == 0 && fragment.GetShard(request.NodeId) == internalShard
 	}
 	_, name := fusedev.ParseInput[fuse.InHeader](request.Request)
@@ -115,7 +116,7 @@ func (names *internalNames) isInternal(request request) bool {
 func (names *internalNames) serveRequest(internal request) error {
 	attributes := fuse.Attr{Ino: internalDirectoryNodeID, Mode: syscall.S_IFDIR | 0o555, Nlink: 2}
 	switch {
-	case internal.NodeId == fuse.FUSE_ROOT_ID:
+	case internal.NodeId == names.rootNodeID:
 		output := fusedev.NewOutput[fuse.EntryOut](internal.Request)
 		output.NodeId, output.Attr = internalDirectoryNodeID, attributes
 		output.SetEntryTimeout(kernelcache.UnlimitedTimeout)

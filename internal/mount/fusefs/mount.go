@@ -25,6 +25,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/lookahead"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/mount/watchdog"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 // capabilities are enabled where the kernel offers them. With EXPLICIT_INVAL_DATA, new attributes drop no page, into which
@@ -99,6 +100,7 @@ func Attach(mountPoint string, options fusedev.Options, logger *slog.Logger) (*M
 // newMount takes over device. isStandby is that of watchdog.Start.
 func newMount(device *fusedev.Device, mountPoint string, isStandby bool, logger *slog.Logger) (*Mount, error) {
 	mount := &Mount{device: device, cache: kernelcache.New(device, logger), logger: logger, suspended: make(chan struct{})}
+	mount.SetRoot(fragment.RootID)
 	mount.createLookahead()
 	if err := mount.startWatchdog(mountPoint, isStandby); err != nil {
 		return nil, errors.Join(err, device.CancelMount())
@@ -124,7 +126,10 @@ func (mount *Mount) startWatchdog(mountPoint string, isStandby bool) (err error)
 }
 
 // SetRoot makes the mount show the directory id. It must precede all other calls.
-func (mount *Mount) SetRoot(id uint64) { mount.cache.SetRoot(id) }
+func (mount *Mount) SetRoot(id uint64) { mount.cache.SetRoot(id, mount.device.GetRootNodeID()) }
+
+// GetRootPath is fusedev.Device.GetRootPath.
+func (mount *Mount) GetRootPath() string { return mount.device.GetRootPath() }
 
 // GetRoot returns the directory that the mount shows. An inherited mount has it after ImportKernel.
 func (mount *Mount) GetRoot() uint64 { return mount.cache.GetRoot() }

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -8,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
@@ -36,9 +36,9 @@ func (daemon *Daemon) ChangePermissions(change PermissionChange, _ *bool) error 
 	return nil
 }
 
-// InvalidateInode makes the kernel ignore the replies in progress, as another reply or a recall does.
+// InvalidateInode makes the kernel ignore the replies in progress, as another reply or a recall does. nodeID 0 is the root.
 func (daemon *Daemon) InvalidateInode(nodeID uint64, _ *bool) error {
-	return daemon.InvalidateAttributes(nodeID)
+	return daemon.InvalidateAttributes(cmp.Or(nodeID, daemon.GetRootNodeID()))
 }
 
 // encodeUserACL returns an ACL of mode 0666 that gives checkingUser the permissions userBits.
@@ -100,9 +100,29 @@ func TestCheckUsesANewModeAlthoughTheKernelIgnoresItsReply(t *testing.T) {
 		_, err := root.Stat()
 		checkError(t, err)
 		time.Sleep(100 * time.Millisecond) // No recent reply suggests that the kernel will ignore the next.
-		mount.checkAccessDuring(root, fuse.FUSE_ROOT_ID, mask == 0, func() {
+		mount.checkAccessDuring(root, 0, mask == 0, func() {
 			mount.callDaemon("ChangePermissions", PermissionChange{DirectoryMask: mask})
-			mount.callDaemon("InvalidateInode", uint64(fuse.FUSE_ROOT_ID))
+			mount.callDaemon("InvalidateInode", uint64(0))
 		})
+	}
+}
+
+func TestKernelKeepsTheACLOfTheRoot(t *testing.T) {
+	const walkCount = 1000
+	mount := startMountForOtherUser(t)
+	root := int(mount.openFile(".", unix.O_PATH).Fd())
+	mount.addFile("file", "")
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread() // The thread ends with the goroutine.
+		err := unix.Setfsuid(checkingUser)
+		for range walkCount {
+			err = cmp.Or(err, unix.Fstatat(root, "file", new(unix.Stat_t), 0))
+		}
+		result <- err
+	}()
+	checkError(t, <-result)
+	if count := mount.takeCounts().Requests[fusedev.OpGetxattr]; count > walkCount/10 {
+		t.Errorf("%d path walks of another user have sent %d GETXATTR requests, expected one for each timeout of the root's attributes", walkCount, count)
 	}
 }

@@ -263,7 +263,7 @@ func (fs *fileSystem) serveRelocation(request request, name string) bool {
 // needsFollowing reports whether the kernel has the directory nodeID under another name than that of attributes.
 // The root of the mount has no name in the kernel, even if it is a subdirectory.
 func (fs *fileSystem) needsFollowing(nodeID uint64, attributes *volume.Attributes) bool {
-	isNamed := attributes.Link != nil && nodeID != fuse.FUSE_ROOT_ID
+	isNamed := attributes.Link != nil && nodeID != fs.device.GetRootNodeID()
 	return isNamed && (fs.cache.IsMisplaced(nodeID, attributes) || fs.cache.HasOtherParent(nodeID, attributes.Link.Directory))
 }
 

@@ -34,6 +34,8 @@ type Cache struct {
 	kernel  Notifier
 	backend Backend
 	logger  *slog.Logger
+	// rootNodeID is the kernel's name for the directory that the mount shows.
+	rootNodeID uint64
 	// prober is nil before SetNameProber.
 	prober NameProber
 	// watchdog is nil if no process watches this one.
@@ -128,18 +130,26 @@ func (moment instant) getRemainingTime() time.Duration { return time.Duration(mo
 func New(kernel Notifier, logger *slog.Logger) *Cache {
 	cache := &Cache{kernel: kernel, logger: logger, slots: newOptionalSlots()}
 	cache.lookupStates, _ = lru.New[uint32, lookupState](maxLookupStateCount) // It fails only for a size below 1.
-	cache.insertNode(cache.getStripe(fragment.RootID), fragment.RootID, fuse.FUSE_ROOT_ID, &node{lookupCount: 1})
+	cache.SetRoot(fragment.RootID, fuse.FUSE_ROOT_ID)
 	return cache
 }
 
-// SetRoot makes the mount show the directory id instead of the root of the file system. It must precede all other calls.
-func (cache *Cache) SetRoot(id uint64) {
-	cache.deleteNode(cache.getStripe(fuse.FUSE_ROOT_ID), fuse.FUSE_ROOT_ID)
-	cache.insertNode(cache.getStripe(id), id, fuse.FUSE_ROOT_ID, &node{lookupCount: 1})
+// SetRoot makes the mount show the directory id, which the kernel knows as nodeID. It must precede all other calls.
+func (cache *Cache) SetRoot(id, nodeID uint64) {
+	// The kernel returns one reference if nodeID is not FUSE_ROOT_ID, during the unmount.
+	cache.replaceRoot(id, nodeID, &node{lookupCount: 2})
+}
+
+func (cache *Cache) replaceRoot(id, nodeID uint64, root *node) {
+	if cache.rootNodeID != 0 {
+		cache.deleteNode(cache.getStripe(cache.rootNodeID), cache.rootNodeID)
+	}
+	cache.rootNodeID = nodeID
+	cache.insertNode(cache.getStripe(id), id, nodeID, root)
 }
 
 // GetRoot returns the directory that the mount shows.
-func (cache *Cache) GetRoot() uint64 { return cache.GetFragmentID(fuse.FUSE_ROOT_ID) }
+func (cache *Cache) GetRoot() uint64 { return cache.GetFragmentID(cache.rootNodeID) }
 
 // Forget records that the kernel has dropped count of its references to nodeID.
 func (cache *Cache) Forget(nodeID, count uint64) {

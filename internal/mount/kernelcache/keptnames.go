@@ -3,8 +3,6 @@ package kernelcache
 import (
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
@@ -75,7 +73,7 @@ func (grant *Grant) AddMissingName(name Name, version DirectoryVersion, leaseExp
 // mayKeepNames excludes the directories in which an expiration may need the end of the timeouts. The mount's own calls, for which
 // recalls wait, walk through the root. Without EXPIRE_ONLY, an expiration waits for each record that may have a child.
 func (cache *Cache) mayKeepNames(nodeID uint64, directory *node) bool {
-	return nodeID != fuse.FUSE_ROOT_ID && !directory.hasStalled && cache.kernel.CanExpireNames()
+	return nodeID != cache.rootNodeID && !directory.hasStalled && cache.kernel.CanExpireNames()
 }
 
 // recordKeptNames moves the kept names to directory.names, where they last until they are notified.

@@ -3,8 +3,6 @@ package kernelcache
 import (
 	"slices"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -15,7 +13,7 @@ import (
 // A directory has one node ID for each parent under which the kernel knows it: its fragment ID, and
 // aliases, which are IDs with home site 0. The kernel keeps one dentry per directory inode, and a
 // lookup under a new parent fails with ESTALE or ELOOP unless it can take the rename locks at once
-// and move that dentry. So an alias is used where package fusefs has failed to move it. The root is known only by the alias FUSE_ROOT_ID.
+// and move that dentry. So an alias is used where package fusefs has failed to move it. The root is known only by the alias rootNodeID.
 
 func isAlias(nodeID uint64) bool { return fragment.GetHome(nodeID) == 0 }
 
@@ -163,7 +161,7 @@ func (cache *Cache) TakeDirectoryRecall() bool { return cache.hasDirectoryRecall
 
 // AddAncestors adds to isListed the node IDs of directories, and those that the kernel has above them.
 func (cache *Cache) AddAncestors(directories []uint64, isListed map[uint64]bool) {
-	isVisited := map[uint64]bool{0: true, fuse.FUSE_ROOT_ID: true}
+	isVisited := map[uint64]bool{0: true, cache.rootNodeID: true}
 	for _, id := range directories {
 		for _, nodeID := range cache.listNodeIDs(id) {
 			for !isVisited[nodeID] {
@@ -184,7 +182,7 @@ type Ancestor struct {
 
 // ListAncestors returns the directory nodeID and those that the kernel has above it, without the root.
 func (cache *Cache) ListAncestors(nodeID uint64) (ancestors []Ancestor) {
-	for nodeID != 0 && nodeID != fuse.FUSE_ROOT_ID && len(ancestors) < fragment.MaxAncestorCount {
+	for nodeID != 0 && nodeID != cache.rootNodeID && len(ancestors) < fragment.MaxAncestorCount {
 		ancestor := Ancestor{NodeID: nodeID}
 		if names := cache.dentries.listNames(nodeID); len(names) > 0 {
 			ancestor.Name = names[len(names)-1].Name
@@ -197,7 +195,7 @@ func (cache *Cache) ListAncestors(nodeID uint64) (ancestors []Ancestor) {
 
 // HasValidAncestors reports whether the attributes of the directories above nodeID have a timeout, which a move would have ended.
 func (cache *Cache) HasValidAncestors(nodeID uint64) bool {
-	for count, now := 0, getNow(); nodeID != fuse.FUSE_ROOT_ID; count++ {
+	for count, now := 0, getNow(); nodeID != cache.rootNodeID; count++ {
 		var parentNodeID uint64
 		cache.updateNode(nodeID, func(node *node) {
 			if count == 0 || node.attributes.expiry > now {

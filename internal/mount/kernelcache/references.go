@@ -4,10 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -230,7 +229,7 @@ func (cache *Cache) GetKernelPath(nodeID uint64) (path string, isKnown bool) {
 	table := &cache.dentries
 	table.mutex.RLock()
 	defer table.mutex.RUnlock()
-	for path = "."; nodeID != fuse.FUSE_ROOT_ID; {
+	for path = "."; nodeID != cache.rootNodeID; {
 		names := table.names[nodeID]
 		if len(names) == 0 || len(path) > unix.PathMax { // Outdated dentries can form a cycle.
 			return "", false

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
@@ -54,11 +52,11 @@ func (cache *Cache) Import(state *pb.KernelState) {
 	cache.drainPhase.Store(drainFrozen)
 	cache.aliasCount.Store(state.GetAliasCount())
 	for _, exported := range state.GetNodes() {
-		stripe := cache.getStripe(exported.Fragment)
-		if exported.NodeId == fuse.FUSE_ROOT_ID {
-			cache.deleteNode(cache.getStripe(fuse.FUSE_ROOT_ID), fuse.FUSE_ROOT_ID)
+		if exported.NodeId == cache.rootNodeID {
+			cache.replaceRoot(exported.Fragment, exported.NodeId, importNode(exported))
+		} else {
+			cache.insertNode(cache.getStripe(exported.Fragment), exported.Fragment, exported.NodeId, importNode(exported))
 		}
-		cache.insertNode(stripe, exported.Fragment, exported.NodeId, importNode(exported))
 		for _, dentry := range exported.Dentries {
 			name := Name{dentry.DirectoryNodeId, string(dentry.Name)}
 			if cache.dentries.setLocked(name, exported.NodeId); dentry.IsOutdated {

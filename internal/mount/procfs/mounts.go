@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// IterateRootPaths yields the paths at which the root of the file system major:minor is mounted in a visible
+// IterateRootPaths yields the paths at which the directory rootPath of the file system major:minor is mounted in a visible
 // mount namespace, this process's first. It sends no request to a file system, and omits the paths that lead through this
 // one: a walk of those could wait for a directory's lock that the caller of the present request holds.
-func IterateRootPaths(major, minor int) iter.Seq[string] {
+func IterateRootPaths(major, minor int, rootPath string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		directories, isVisited := []string{"/proc/self"}, map[string]bool{}
 		processes, _ := os.ReadDir("/proc") // Without it, no mount is known.
@@ -31,7 +31,7 @@ func IterateRootPaths(major, minor int) iter.Seq[string] {
 			isVisited[namespace] = err == nil
 			mounts, _ := mountinfo.GetMountsFromReader(strings.NewReader(string(content)), nil) // The kernel's format is valid.
 			for _, mount := range mounts {
-				if mount.Major != major || mount.Minor != minor || mount.Root != "/" {
+				if mount.Major != major || mount.Minor != minor || mount.Root != rootPath {
 					continue
 				}
 				root, err := statRoot(directory)

@@ -23,7 +23,7 @@ package remount
 
 const (
 	// StateVersion is that of the messages that this program sends. A release must accept that of the previous one.
-	StateVersion = 1
+	StateVersion = 2
 	// minStateVersion is the oldest that it accepts.
 	minStateVersion = 1
 )

@@ -89,12 +89,14 @@ func (x *RemountOffer) GetDevice() *DeviceSettings {
 
 // DeviceSettings is the result of mount(2) and of FUSE_INIT.
 type DeviceSettings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MountPoint    []byte                 `protobuf:"bytes,1,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
-	Major         uint32                 `protobuf:"varint,2,opt,name=major,proto3" json:"major,omitempty"`
-	Minor         uint32                 `protobuf:"varint,3,opt,name=minor,proto3" json:"minor,omitempty"`
-	Capabilities  uint64                 `protobuf:"varint,4,opt,name=capabilities,proto3" json:"capabilities,omitempty"`
-	PageLimit     uint32                 `protobuf:"varint,5,opt,name=page_limit,json=pageLimit,proto3" json:"page_limit,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MountPoint   []byte                 `protobuf:"bytes,1,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	Major        uint32                 `protobuf:"varint,2,opt,name=major,proto3" json:"major,omitempty"`
+	Minor        uint32                 `protobuf:"varint,3,opt,name=minor,proto3" json:"minor,omitempty"`
+	Capabilities uint64                 `protobuf:"varint,4,opt,name=capabilities,proto3" json:"capabilities,omitempty"`
+	PageLimit    uint32                 `protobuf:"varint,5,opt,name=page_limit,json=pageLimit,proto3" json:"page_limit,omitempty"`
+	// has_hidden_root states that the mount point shows a child of the kernel's root. Version 1 has no such mounts.
+	HasHiddenRoot bool `protobuf:"varint,310,opt,name=has_hidden_root,json=hasHiddenRoot,proto3" json:"has_hidden_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *DeviceSettings) GetPageLimit() uint32 {
 		return x.PageLimit
 	}
 	return 0
+}
+
+func (x *DeviceSettings) GetHasHiddenRoot() bool {
+	if x != nil {
+		return x.HasHiddenRoot
+	}
+	return false
 }
 
 // MountState follows KernelState, and has all else that the kernel and the programs refer to. descriptor_count descriptors follow it.
@@ -2131,7 +2140,7 @@ const file_remount_proto_rawDesc = "" +
 	"\x06device\x18\x03 \x01(\v2\x16.roamfs.DeviceSettingsR\x06device\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa0\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc9\x01\n" +
 	"\x0eDeviceSettings\x12\x1f\n" +
 	"\vmount_point\x18\x01 \x01(\fR\n" +
 	"mountPoint\x12\x14\n" +
@@ -2139,7 +2148,8 @@ const file_remount_proto_rawDesc = "" +
 	"\x05minor\x18\x03 \x01(\rR\x05minor\x12\"\n" +
 	"\fcapabilities\x18\x04 \x01(\x04R\fcapabilities\x12\x1d\n" +
 	"\n" +
-	"page_limit\x18\x05 \x01(\rR\tpageLimit\"\xd4\x01\n" +
+	"page_limit\x18\x05 \x01(\rR\tpageLimit\x12'\n" +
+	"\x0fhas_hidden_root\x18\xb6\x02 \x01(\bR\rhasHiddenRoot\"\xd4\x01\n" +
 	"\n" +
 	"MountState\x12)\n" +
 	"\x10descriptor_count\x18\x01 \x01(\rR\x0fdescriptorCount\x124\n" +

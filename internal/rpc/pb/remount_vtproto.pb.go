@@ -55,6 +55,7 @@ func (m *DeviceSettings) CloneVT() *DeviceSettings {
 	r.Minor = m.Minor
 	r.Capabilities = m.Capabilities
 	r.PageLimit = m.PageLimit
+	r.HasHiddenRoot = m.HasHiddenRoot
 	if rhs := m.MountPoint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -840,6 +841,18 @@ func (m *DeviceSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasHiddenRoot {
+		i--
+		if m.HasHiddenRoot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.PageLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageLimit))
@@ -2826,6 +2839,9 @@ func (m *DeviceSettings) SizeVT() (n int) {
 	if m.PageLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PageLimit))
 	}
+	if m.HasHiddenRoot {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3975,6 +3991,26 @@ func (m *DeviceSettings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHiddenRoot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHiddenRoot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9227,6 +9263,26 @@ func (m *DeviceSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHiddenRoot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHiddenRoot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
