@@ -26,11 +26,15 @@ results. Print each measurement's times, slowest calls and median ratio. Fail if
 1.2; such a case first gets three times the rounds, all of which count. A case that OLD lacks or
 fails is not compared. It takes about five minutes, and needs an idle machine with 8 cores.
 
+With this program as OLD, --features gives the cost of those features. They apply to the whole
+tree, and protection copies a snapshot to the other site every 10 s.
+
 CASE is one of these names, or the part before or after its slash:
 
   ` + strings.Join(bench.ListRegressionCases(), "\n  "),
 		Example: `  roamfs bench regression --program /usr/bin/roamfs
-  roamfs bench regression --program /usr/bin/roamfs frames mount/loads --rounds 5 --json`,
+  roamfs bench regression --program /usr/bin/roamfs frames mount/loads --rounds 5 --json
+  roamfs bench regression --program ./roamfs overwrites --scale 20 --features trash,protection,quota,acl`,
 		RunE: runWithLauncher(func(command *cobra.Command, launcher bench.Launcher) error {
 			if !command.Flag("program").Changed {
 				return errors.New("--program is required: it names the roamfs binary to compare with")
@@ -49,6 +53,8 @@ CASE is one of these names, or the part before or after its slash:
 	}
 	flags := command.Flags()
 	flags.String("program", "", "the earlier roamfs binary")
+	flags.StringSliceVar((*[]string)(&options.NewFeatures), "features", nil, "features of this program's cluster: "+strings.Join(bench.AllFeatures, ", "))
+	flags.StringSliceVar((*[]string)(&options.OldFeatures), "old-features", nil, "features of the cluster of OLD")
 	flags.IntVar(&options.RoundCount, "rounds", 3, "number of trials of each case with each program")
 	flags.DurationVar(&options.RTT, "rtt", 40*time.Millisecond, "round-trip time between the two sites")
 	flags.String("dir", "", "new directory for the simulations, which is kept (default: temporary directories)")

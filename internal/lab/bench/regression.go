@@ -25,7 +25,10 @@ type RegressionOptions struct {
 	// OldProgram is compared with Launcher.Program.
 	OldProgram operator.Program
 	// Names selects cases by their full name, their interface or their last element. It is empty for all of them.
-	Names      []string
+	Names []string
+	// OldFeatures and NewFeatures apply to the cluster of each program.
+	OldFeatures, NewFeatures Features
+
 	RoundCount int
 	RTT        time.Duration
 	Seed       uint64
@@ -55,7 +58,7 @@ func (o RegressionOptions) selectCases() ([]string, error) {
 // RunRegression runs each case alternately on a cluster of OldProgram and on one of this program. The other cluster is idle meanwhile.
 func (l Launcher) RunRegression(ctx context.Context, options RegressionOptions) (*RegressionReport, error) {
 	caseNames, err := options.selectCases()
-	if err := errors.Join(err, checkScale(options.Scale)); err != nil {
+	if err := errors.Join(err, checkScale(options.Scale), options.OldFeatures.checkNames(), options.NewFeatures.checkNames()); err != nil {
 		return nil, err
 	}
 	if options.RoundCount < 1 {
@@ -66,16 +69,17 @@ func (l Launcher) RunRegression(ctx context.Context, options RegressionOptions) 
 	if l.Directory != "" {
 		oldLauncher.Directory, newLauncher.Directory = filepath.Join(l.Directory, "old"), filepath.Join(l.Directory, "new")
 	}
-	report, topology := &RegressionReport{Scenario: "regression"}, NewRegressionTopology(options.RTT)
-	return report, oldLauncher.runScenario(ctx, topology, func(oldCluster *environment) error {
-		return newLauncher.runScenario(ctx, topology, func(newCluster *environment) error {
+	report := &RegressionReport{Scenario: "regression"}
+	return report, oldLauncher.runScenario(ctx, options.OldFeatures.buildTopology(options.RTT), func(oldCluster *environment) error {
+		return newLauncher.runScenario(ctx, options.NewFeatures.buildTopology(options.RTT), func(newCluster *environment) error {
 			return regressionRun{options, oldCluster, newCluster}.compareCases(ctx, caseNames, report)
 		})
 	})
 }
 
 func (r regressionRun) compareCases(ctx context.Context, caseNames []string, report *RegressionReport) error {
-	if err := r.makeTrialDirectories(caseNames); err != nil {
+	err := errors.Join(r.oldCluster.enableFeatures(ctx, r.OldFeatures), r.newCluster.enableFeatures(ctx, r.NewFeatures), r.makeTrialDirectories(caseNames))
+	if err != nil {
 		return err
 	}
 	for _, caseName := range caseNames {

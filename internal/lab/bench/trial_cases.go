@@ -37,6 +37,7 @@ var regressionCases = []regressionCase{
 	{"tools", mountOnly, (*trial).runTools},
 	{"copies", mountOnly, (*trial).runCopies},
 	{"mappings", mountOnly, (*trial).runMappings},
+	{"overwrites", mountOnly, (*trial).runOverwrites},
 	{"failover", bothInterfaces, (*trial).runFailover},
 }
 
