@@ -210,6 +210,15 @@ check_mutant lock-generation EachStepOfLockRevocation 'conflicts with|fenced loc
 check_mutant trash-keeps-local-extent RandomTrash 'references the missing extent' \
   protocol/shard/trash.go 'isReleased(verdicts[index]) && trash.view.IsInTrash(claim.Extent)' 'claim == nil'
 
+check_mutant trash-content-before-write RandomTrash 'inline content of the trash entry' \
+  protocol/state/write.go 'edit.state.unshareContent(inode.Id)' '_ = inode'
+
+check_mutant trash-content-after-purge RandomTrash 'inline content of the trash entry' \
+  protocol/state/entrycopy.go 'rowContent+1' 'rowContent'
+
+check_mutant trash-content-after-discard RandomTrash 'of a file that it does not own' \
+  protocol/state/trashsharing.go '!state.IsOwned(file)' 'file == 0'
+
 check_mutant trash-keeps-foreign-extent TrashKeepsExtent 'references the missing extent' \
   protocol/shard/trash.go '!slices.ContainsFunc(inode.ForeignTrash, mayExist)' 'mayExist != nil'
 

@@ -1,9 +1,12 @@
 package protosim
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -12,6 +15,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/sealedtree"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -23,11 +27,14 @@ type trashModel struct {
 	checkedNumbers map[*group]uint64
 	// entryCounts counts the entries by fragment, those of truncations aside.
 	entryCounts map[uint64]int
+	// sharedContents has the first inline content of each existing entry that has used that of its file.
+	sharedContents map[*group]map[uint64][]byte
 }
 
 // checkNewEntries checks that each new entry of group has a state that its name has really had.
 func (sim *simulation) checkNewEntries(group *group) {
 	trash := &sim.trash
+	sim.checkSharedContents(group)
 	for _, entry := range group.view.ListTrashEntries(trash.checkedNumbers[group], math.MaxInt) {
 		trash.checkedNumbers[group] = entry.Key.Number
 		content, inode, name := group.view.GetTrashContent(entry.Key.Number), entry.Inode.CloneVT(), subject{entry.Link.Directory, string(entry.Link.Name)}
@@ -43,6 +50,25 @@ func (sim *simulation) checkNewEntries(group *group) {
 		}
 		if entry.ForeignSites != 0 {
 			sim.counts["trash entry with a foreign extent"]++
+		}
+		if group.view.HasSharedContent(entry) {
+			if sim.counts["shared inline content"]++; trash.sharedContents[group] == nil {
+				trash.sharedContents[group] = map[uint64][]byte{}
+			}
+			trash.sharedContents[group][entry.Key.Number] = content.InlineContent
+		}
+	}
+}
+
+// checkSharedContents checks that no write, handoff or purge of a file has changed the inline content of its entry.
+func (sim *simulation) checkSharedContents(group *group) {
+	contents := sim.trash.sharedContents[group]
+	for _, number := range slices.Sorted(maps.Keys(contents)) {
+		entry := group.view.GetTrashEntry(number)
+		if entry == nil {
+			delete(contents, number)
+		} else if actual := group.view.GetTrashContent(number).InlineContent; !bytes.Equal(actual, contents[number]) {
+			sim.reportViolation("the inline content of the trash entry %v has changed from %x to %x", entry, contents[number], actual)
 		}
 	}
 }
@@ -79,12 +105,18 @@ func (sim *simulation) checkTrashCounts() {
 	sim.waitForNoError(quiescenceTimeout, func() (err error) {
 		for _, site := range sim.sites {
 			for _, group := range site.groups {
-				for _, table := range []byte("DKTXY") {
+				for _, table := range []byte("DKSTXY") {
 					group.rows.Scan([]byte{table}, nil, func(key, _ []byte) bool {
 						err = fmt.Errorf("shard %d of site %d keeps the trash row %q", group.shard, site.number, key)
 						return false
 					})
 				}
+				group.rows.Scan(state.GetInodePrefix(), nil, func(key, _ []byte) bool {
+					if id := binary.BigEndian.Uint64(key[1:]); !fragment.IsDirectory(id) && !group.view.IsOwned(id) {
+						err = fmt.Errorf("shard %d of site %d keeps the row %q of a file that it does not own", group.shard, site.number, key)
+					}
+					return err == nil
+				})
 				if byteCount := group.view.GetTrashBytes(); byteCount != 0 && err == nil {
 					err = fmt.Errorf("shard %d of site %d counts %d bytes in its empty trash", group.shard, site.number, byteCount)
 				}
@@ -120,6 +152,19 @@ func (load *workload) restoreRandomSlice(mount *mount) {
 	}
 }
 
+// changeRemovedFile writes or moves the file of a trash entry, as a descriptor that is still open can.
+func (load *workload) changeRemovedFile(mount *mount) {
+	sim := load.sim
+	entries := drawElement(sim, drawElement(sim, sim.sites).groups).view.ListTrashEntries(0, math.MaxInt)
+	switch {
+	case len(entries) == 0 || fragment.IsDirectory(entries[len(entries)-1].Inode.Id):
+	case sim.drawChance(0.5):
+		mount.writeFile(entries[len(entries)-1].Inode.Id, sim.drawChance(0.1), mount.writeRandomly)
+	default:
+		mount.requestMove([]uint64{entries[len(entries)-1].Inode.Id}, drawElement(sim, sim.sites).number, false)
+	}
+}
+
 // sharingCluster accepts each refusal, because an extent can be freed before its reference arrives.
 type sharingCluster struct{ treeCluster }
 
@@ -151,7 +196,7 @@ func (mount *mount) appendShared(file uint64, shared []*pb.Slice) {
 }
 
 func (sim *simulation) enableTrash(retention time.Duration) {
-	sim.trash = trashModel{retention, map[*group]uint64{}, map[uint64]int{}}
+	sim.trash = trashModel{retention, map[*group]uint64{}, map[uint64]int{}, map[*group]map[uint64][]byte{}}
 }
 
 func TestRandomTrashAndClones(t *testing.T) {
@@ -163,7 +208,7 @@ func TestRandomTrashAndClones(t *testing.T) {
 		sim, err := runSimulation(seed, getTraceOutput(), func(sim *simulation) {
 			sim.enableTrash(sim.drawMilliseconds(3000, 15000, 60000))
 			sim.runWorkload(profile{selected.name, selected.mayMoveOnAccess, func(sim *simulation, load *workload) {
-				added := []func(*mount){load.cloneRandomSlice, load.cloneRandomSlice, load.restoreRandomSlice, load.writeRandomFile, load.changeRandomTree}
+				added := []func(*mount){load.cloneRandomSlice, load.cloneRandomSlice, load.restoreRandomSlice, load.writeRandomFile, load.changeRandomTree, load.changeRemovedFile}
 				load.operations = append(load.operations, slices.Repeat(added, 1+len(load.operations)/16)...)
 				selected.run(sim, load)
 			}})
@@ -179,7 +224,7 @@ func TestRandomTrashAndClones(t *testing.T) {
 		}
 		return nil
 	})
-	for _, name := range []string{"TRASH_REASON_REMOVED", "TRASH_REASON_TRUNCATED", "shared extent"} {
+	for _, name := range []string{"TRASH_REASON_REMOVED", "TRASH_REASON_TRUNCATED", "shared extent", "shared inline content"} {
 		if t.Logf("%s: %d", name, counts[name]); counts[name] == 0 {
 			t.Errorf("the runs have had no %s", name)
 		}

@@ -18,6 +18,7 @@ func (executor *executor) serveChangeBatch(request *pb.Message) *pb.Reply {
 		return makeErrno(syscall.EINVAL)
 	}
 	command := &pb.ApplyChanges{Credentials: caller, TrashRetentionNs: executor.getTrashRetentionNs()}
+	command.SharesTrashContent = command.TrashRetentionNs != 0
 	var operations []*pb.Operation
 	var indices []uint32
 	for index, change := range changes {

@@ -86,6 +86,7 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 		operations: operations, timeNs: server.env.GetWallTime(), keptElsewhere: mutation.KeptElsewhere, receivedAt: receivedAt,
 		getExempt: func(id uint64) *lease.Session { return server.grantor.getKeptSession(request, id) },
 	}
+	run.origin.SharesTrashContent = run.origin.TrashRetentionNs != 0
 	if create := mutation.GetCreate(); create.GetFile() != 0 {
 		run.timeNs = create.TimeNs
 	}

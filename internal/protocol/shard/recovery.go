@@ -152,15 +152,17 @@ func (recovery *siteRecovery) listSealedCopies() []uint64 {
 // detachPage sets the fields of reply that answer Recover.detach_after.
 func (recovery *siteRecovery) detachPage(after uint64, reply *pb.RecoveryReply) (failure *pb.Reply) {
 	var ids []uint64
-	owned, removedSites := recovery.view.ListOwned(after, maxDetachScanCount), recovery.peers.removedSites
-	for index, inode := range recovery.view.GetInodes(owned) {
+	var owned []uint64
+	owned, reply.NextAfter = recovery.view.ListOwned(after, maxDetachScanCount)
+	removedSites := recovery.peers.removedSites
+	for _, inode := range recovery.view.GetInodes(owned) {
 		if state.DependsOnSites(inode, removedSites) || len(state.ListExtentsAt(inode, removedSites)) > 0 {
 			ids = append(ids, inode.Id)
 		}
 		if state.NeedsSalvage(inode, removedSites) {
 			reply.Fragments = append(reply.Fragments, inode.Id)
 		}
-		if index+1 == maxDetachScanCount || len(ids) == scanBatchSize {
+		if len(ids) == scanBatchSize {
 			reply.NextAfter = inode.Id
 			break
 		}

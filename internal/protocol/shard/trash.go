@@ -156,10 +156,11 @@ func (trash *trashManager) listOldest(maxBytes uint64, reply *pb.TrashReply) {
 	}
 }
 
-// isHeldByOrphan reports whether the extents of entry are still those of its removed file, which is not old enough to be deleted.
+// isHeldByOrphan reports whether the extents or the inline content of entry are still those of its removed file, which is not old enough to be deleted.
 func (trash *trashManager) isHeldByOrphan(entry *pb.TrashEntry) bool {
 	age := time.Duration(trash.env.GetWallTime() - entry.TimeNs)
-	if entry.ExtentBytes == 0 || entry.Reason == pb.TrashReason_TRASH_REASON_TRUNCATED || age.Abs() > maxOrphanDeletionTime {
+	hasBytesOfFile := entry.ExtentBytes > 0 || trash.view.HasSharedContent(entry)
+	if !hasBytesOfFile || entry.Reason == pb.TrashReason_TRASH_REASON_TRUNCATED || age.Abs() > maxOrphanDeletionTime {
 		return false
 	}
 	file := trash.view.GetHeader(entry.Inode.Id)

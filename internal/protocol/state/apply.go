@@ -186,13 +186,17 @@ func (state *machine) indexLinks(inode *pb.Inode, links []*pb.ParentLink, isPres
 
 // removeRows deletes the rows of id in tableFragment and returns them.
 func (state *machine) removeRows(id uint64) []*pb.Row {
+	state.unshareContent(id)
 	return state.removePrefix(makeKey(tableFragment, id))
 }
 
 // removePrefix deletes the rows whose keys start with prefix and returns them.
-func (state *machine) removePrefix(prefix []byte) []*pb.Row {
+func (state *machine) removePrefix(prefix []byte) []*pb.Row { return state.removeRange(prefix, nil) }
+
+// removeRange is removePrefix for the keys from start on.
+func (state *machine) removeRange(prefix, start []byte) []*pb.Row {
 	var rows []*pb.Row
-	state.store.Scan(prefix, nil, func(key, value []byte) bool {
+	state.store.Scan(prefix, start, func(key, value []byte) bool {
 		rows = append(rows, &pb.Row{Key: append([]byte(nil), key...), Value: append([]byte(nil), value...)})
 		return true
 	})

@@ -41,7 +41,7 @@ func (state *machine) applyChanges(command *pb.ApplyChanges) *Result {
 		if inode == nil || inode.Version != batched.Version {
 			continue
 		}
-		origin := &pb.Origin{Credentials: ClaimOwnership(command.Credentials, inode), TrashRetentionNs: command.TrashRetentionNs}
+		origin := &pb.Origin{Credentials: ClaimOwnership(command.Credentials, inode), TrashRetentionNs: command.TrashRetentionNs, SharesTrashContent: command.SharesTrashContent}
 		edit := &change{state: state, origin: origin, timeNs: command.TimeNs, allowsPaging: true}
 		if edit.applyOperations(PlanBatchedChange(batched)) != nil {
 			continue

@@ -94,10 +94,13 @@ func (state *machine) removeRowsExceptEntries(directory uint64, delta []*pb.Entr
 
 // deleteRows is removeRows for an owned fragment whose rows are not needed.
 func (state *machine) deleteRows(inode *pb.Inode) {
-	if inode.EntryCount >= minRangeDeletionLength {
-		state.store.DeletePrefix(makeKey(tableFragment, inode.Id))
-	} else {
-		state.removeRows(inode.Id)
+	switch prefix := makeKey(tableFragment, inode.Id); {
+	case inode.EntryCount >= minRangeDeletionLength:
+		state.store.DeletePrefix(prefix)
+	case inode.InlineLength > 0 && state.findSharingEntry(inode.Id) != 0:
+		state.removeRange(prefix, makeRowKey(inode.Id, rowContent+1))
+	default:
+		state.removePrefix(prefix)
 	}
 }
 
@@ -117,6 +120,8 @@ func (state *machine) installRow(row *pb.Row) {
 		return
 	case rowEntry:
 		state.discardEntryCopy(state.GetEntryCopy(id))
+	case rowContent, rowInode:
+		state.unshareContent(id)
 	}
 	state.store.Set(row.Key, row.Value)
 }

@@ -49,6 +49,7 @@ const (
 const (
 	tableTrashName    = 'D' // directory, name, 0, entry
 	tableTrashContent = 'K' // entry -> TrashContent, unless that is empty
+	tableTrashSharing = 'S' // file -> entry: its inline content is the rowContent of that file
 	tableTrash        = 'T' // entry -> TrashEntry
 	tableTrashExtent  = 'X' // extent at this site, entry
 	tableForeignTrash = 'Y' // entry: it has an extent at another site

@@ -15,7 +15,7 @@ import (
 // The fragment itself goes on as it would without a trash. See journal/trash.md.
 //
 // Invariants:
-//   - An entry never changes or moves. No read, lease or handoff of a fragment touches its rows.
+//   - An entry never changes or moves, and no read, lease or handoff of a fragment depends on it.
 //   - Each of its extents at this site has a row in tableTrashExtent.
 //   - If it has an extent at another site, Inode.foreign_trash of its file lists it, and that file is not deleted before it.
 
@@ -82,7 +82,9 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 	}
 	stored := state.AddSlices(&pb.Inode{Id: inode.Id, Slices: inode.Slices, OmittedSliceCount: inode.OmittedSliceCount})
 	content := &pb.TrashContent{Slices: fragment.ShareSlices(stored.Slices, inode.Id)}
-	if inode.InlineLength > 0 {
+	// Only an open descriptor can change a file that has lost its last name.
+	sharesContent := edit.origin.SharesTrashContent && inode.InlineLength > 0 && len(inode.Links) == 1 && reason != pb.TrashReason_TRASH_REASON_TRUNCATED
+	if inode.InlineLength > 0 && !sharesContent {
 		content.InlineContent = state.GetContent(inode.Id)
 	}
 	extents := fragment.ListReplicatedExtents(content.Slices)
@@ -107,6 +109,9 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 		state.store.Set(makeKey(tableTrash, number), Encode(entry))
 		if len(encodedContent) > 0 {
 			state.store.Set(makeKey(tableTrashContent, number), encodedContent)
+		}
+		if sharesContent {
+			state.shareContent(inode.Id, number)
 		}
 		state.indexTrashEntry(entry, extents, true)
 	})
@@ -165,12 +170,15 @@ func (state *machine) discardTrash(command *pb.DiscardTrash) *Result {
 		}
 		var extents []*pb.Extent
 		if entry.ExtentBytes > 0 || entry.ForeignSites != 0 {
-			extents = fragment.ListReplicatedExtents(state.GetTrashContent(number).Slices)
+			extents = fragment.ListReplicatedExtents(state.getTrashContentRow(number).Slices)
 		}
 		for _, extent := range extents {
 			result.Unreferenced = append(result.Unreferenced, &pb.ExtentClaim{Extent: extent, File: extent.ClaimFile})
 		}
 		state.indexTrashEntry(entry, extents, false)
+		if state.HasSharedContent(entry) {
+			state.endContentSharing(entry.Inode.Id)
+		}
 		state.store.Delete(makeKey(tableTrash, number))
 		state.store.Delete(makeKey(tableTrashContent, number))
 	}
@@ -189,6 +197,14 @@ func (view View) GetTrashEntry(number uint64) *pb.TrashEntry {
 
 // GetTrashContent returns the content of an existing entry. It is never nil.
 func (view View) GetTrashContent(number uint64) *pb.TrashContent {
+	content, entry := view.getTrashContentRow(number), view.GetTrashEntry(number)
+	if view.HasSharedContent(entry) {
+		content.InlineContent = view.GetContent(entry.Inode.Id)
+	}
+	return content
+}
+
+func (view View) getTrashContentRow(number uint64) *pb.TrashContent {
 	return cmp.Or(getMessage[pb.TrashContent](view, makeKey(tableTrashContent, number)), new(pb.TrashContent))
 }
 

@@ -227,31 +227,43 @@ func (view View) IsReserved(sequence uint64) bool {
 	return isReserved
 }
 
-// ListOwned returns up to limit owned fragments above after. It reads no entries.
-func (view View) ListOwned(after uint64, limit int) (ids []uint64) {
-	for len(ids) < limit {
+// ListOwned returns the owned fragments among the next limit above after that have rows. last is the last of those, or 0 at the
+// end of the table. It reads no entries.
+func (view View) ListOwned(after uint64, limit int) (ids []uint64, last uint64) {
+	for range limit {
 		next := view.listIDs(tableFragment, after, 1)
 		if len(next) == 0 {
-			break
+			return ids, 0
 		}
 		if after = next[0]; view.IsOwned(after) {
 			ids = append(ids, after)
 		}
 	}
-	return ids
+	return ids, after
 }
 
+// maxScannedContentBytes bounds the inline content that one call of ScanFragments passes. That of the trash has no inode, and so no visit.
+const maxScannedContentBytes = 64 << 20
+
 // ScanFragments calls visit for the owned fragments above after, in ID order, until it returns
-// false. entries is complete for a directory.
-func (view View) ScanFragments(after uint64, visit func(inode *pb.Inode, entries []*pb.Entry) bool) {
+// false or the scan has passed maxScannedContentBytes. entries is complete for a directory. last is the
+// fragment after which to continue, or 0 at the end of the table.
+func (view View) ScanFragments(after uint64, visit func(inode *pb.Inode, entries []*pb.Entry) bool) (last uint64) {
+	var contentBytes int
 	var entries []*pb.Entry
 	var paged []*pb.Slice
 	var entriesOwner uint64
 	view.rows.Scan(makeKey(tableFragment), makeKey(tableFragment, after+1), func(key, value []byte) bool {
 		if id := getKeyNumber(key, 0); id != entriesOwner {
+			if contentBytes >= maxScannedContentBytes {
+				last = entriesOwner
+				return false
+			}
 			entries, paged, entriesOwner = nil, nil, id
 		}
 		switch key[rowKindIndex] {
+		case rowContent:
+			contentBytes += len(value)
 		case rowEntry:
 			entries = append(entries, decodeEntry(bytes.Clone(key[rowKindIndex+1:]), value))
 		case rowSlicePage:
@@ -259,8 +271,11 @@ func (view View) ScanFragments(after uint64, visit func(inode *pb.Inode, entries
 		case rowInode:
 			inode := decodeRow[pb.Inode](value)
 			inode.Slices, inode.OmittedSliceCount = append(inode.Slices, paged...), 0
-			return visit(inode, entries)
+			if !visit(inode, entries) {
+				last = inode.Id
+			}
 		}
-		return true
+		return last == 0
 	})
+	return last
 }

@@ -122,8 +122,12 @@ func (edit *change) adoptExtents(inode *pb.Inode, operation *pb.AdoptExtents) er
 }
 
 func (edit *change) setContent(inode *pb.Inode, content []byte) {
+	hadContent := inode.InlineLength > 0
 	inode.InlineLength = uint32(len(content))
 	edit.addWrite(func() {
+		if hadContent {
+			edit.state.unshareContent(inode.Id)
+		}
 		if key := makeRowKey(inode.Id, rowContent); len(content) == 0 {
 			edit.state.store.Delete(key)
 		} else {

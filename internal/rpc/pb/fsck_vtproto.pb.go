@@ -86,6 +86,7 @@ func (m *FsckPage) CloneVT() *FsckPage {
 	r := new(FsckPage)
 	r.HasMore = m.HasMore
 	r.MoveSequence = m.MoveSequence
+	r.LastScanned = m.LastScanned
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*FsckRecord, len(rhs))
 		for k, v := range rhs {
@@ -472,6 +473,14 @@ func (m *FsckPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastScanned != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastScanned))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd1
 	}
 	if len(m.Trash) > 0 {
 		for iNdEx := len(m.Trash) - 1; iNdEx >= 0; iNdEx-- {
@@ -1134,6 +1143,9 @@ func (m *FsckPage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LastScanned != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1974,6 +1986,16 @@ func (m *FsckPage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 330:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastScanned", wireType)
+			}
+			m.LastScanned = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastScanned = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3711,6 +3733,16 @@ func (m *FsckPage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 330:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastScanned", wireType)
+			}
+			m.LastScanned = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastScanned = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

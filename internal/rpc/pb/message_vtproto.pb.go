@@ -1646,6 +1646,7 @@ func (m *Origin) CloneVT() *Origin {
 	r.Credentials = m.Credentials.CloneVT()
 	r.Abandoned = m.Abandoned.CloneVT()
 	r.TrashRetentionNs = m.TrashRetentionNs
+	r.SharesTrashContent = m.SharesTrashContent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -6789,6 +6790,18 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharesTrashContent {
+		i--
+		if m.SharesTrashContent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.TrashRetentionNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashRetentionNs))
 		i--
@@ -9635,6 +9648,9 @@ func (m *Origin) SizeVT() (n int) {
 	}
 	if m.TrashRetentionNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashRetentionNs))
+	}
+	if m.SharesTrashContent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20403,6 +20419,26 @@ func (m *Origin) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 330:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesTrashContent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesTrashContent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32535,6 +32571,26 @@ func (m *Origin) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 330:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesTrashContent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesTrashContent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -629,10 +629,11 @@ type ApplyChanges struct {
 	Credentials *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	TimeNs      int64                  `protobuf:"fixed64,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	Changes     []*BatchedChange       `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
-	// trash_retention_ns is that of an Origin.
-	TrashRetentionNs int64 `protobuf:"varint,250,opt,name=trash_retention_ns,json=trashRetentionNs,proto3" json:"trash_retention_ns,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// trash_retention_ns and shares_trash_content are those of an Origin.
+	TrashRetentionNs   int64 `protobuf:"varint,250,opt,name=trash_retention_ns,json=trashRetentionNs,proto3" json:"trash_retention_ns,omitempty"`
+	SharesTrashContent bool  `protobuf:"varint,330,opt,name=shares_trash_content,json=sharesTrashContent,proto3" json:"shares_trash_content,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ApplyChanges) Reset() {
@@ -691,6 +692,13 @@ func (x *ApplyChanges) GetTrashRetentionNs() int64 {
 		return x.TrashRetentionNs
 	}
 	return 0
+}
+
+func (x *ApplyChanges) GetSharesTrashContent() bool {
+	if x != nil {
+		return x.SharesTrashContent
+	}
+	return false
 }
 
 type CreateDraft struct {
@@ -2211,12 +2219,13 @@ const file_state_proto_rawDesc = "" +
 	"\x05loans\x18\x01 \x03(\v2\x0f.roamfs.PointerR\x05loans\"V\n" +
 	"\rSetMoveOrders\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12'\n" +
-	"\x05order\x18\x02 \x01(\v2\x11.roamfs.MoveOrderR\x05order\"\xbe\x01\n" +
+	"\x05order\x18\x02 \x01(\v2\x11.roamfs.MoveOrderR\x05order\"\xf1\x01\n" +
 	"\fApplyChanges\x125\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12/\n" +
 	"\achanges\x18\x03 \x03(\v2\x15.roamfs.BatchedChangeR\achanges\x12-\n" +
-	"\x12trash_retention_ns\x18\xfa\x01 \x01(\x03R\x10trashRetentionNs\"\xa2\x01\n" +
+	"\x12trash_retention_ns\x18\xfa\x01 \x01(\x03R\x10trashRetentionNs\x121\n" +
+	"\x14shares_trash_content\x18\xca\x02 \x01(\bR\x12sharesTrashContent\"\xa2\x01\n" +
 	"\vCreateDraft\x12&\n" +
 	"\x06origin\x18\x01 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12)\n" +

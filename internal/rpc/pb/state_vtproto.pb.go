@@ -338,6 +338,7 @@ func (m *ApplyChanges) CloneVT() *ApplyChanges {
 	r.Credentials = m.Credentials.CloneVT()
 	r.TimeNs = m.TimeNs
 	r.TrashRetentionNs = m.TrashRetentionNs
+	r.SharesTrashContent = m.SharesTrashContent
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*BatchedChange, len(rhs))
 		for k, v := range rhs {
@@ -1749,6 +1750,18 @@ func (m *ApplyChanges) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SharesTrashContent {
+		i--
+		if m.SharesTrashContent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.TrashRetentionNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashRetentionNs))
@@ -3618,6 +3631,9 @@ func (m *ApplyChanges) SizeVT() (n int) {
 	}
 	if m.TrashRetentionNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashRetentionNs))
+	}
+	if m.SharesTrashContent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5676,6 +5692,26 @@ func (m *ApplyChanges) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 330:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesTrashContent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesTrashContent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10318,6 +10354,26 @@ func (m *ApplyChanges) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 330:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesTrashContent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesTrashContent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,7 +47,8 @@ func ReadPage(rows kv.Reader, read *pb.FsckRead) *pb.FsckPage {
 		page.Records = append(page.Records, lookUpKey(view, key, transfers[key.Fragment]))
 	}
 	if len(read.GetKeys()) == 0 {
-		page.Records, page.HasMore = scanRecords(view, read, transfers)
+		page.Records, page.LastScanned = scanRecords(view, read, transfers)
+		page.HasMore = page.LastScanned != 0
 	}
 	return page
 }
@@ -69,18 +70,17 @@ func lookUpKey(view state.View, key *pb.FsckKey, transfers []*pb.FsckTransfer) *
 	return record
 }
 
-func scanRecords(view state.View, read *pb.FsckRead, transfers map[uint64][]*pb.FsckTransfer) (_ []*pb.FsckRecord, hasMore bool) {
-	records, byteCount, last := map[uint64]*pb.FsckRecord{}, 0, uint64(math.MaxUint64)
+// scanRecords returns the records of one page, and the result of View.ScanFragments.
+func scanRecords(view state.View, read *pb.FsckRead, transfers map[uint64][]*pb.FsckTransfer) (_ []*pb.FsckRecord, last uint64) {
+	records, byteCount := map[uint64]*pb.FsckRecord{}, 0
 	removedSites := view.GetRemovedSites()
-	view.ScanFragments(read.GetAfterFragment(), func(inode *pb.Inode, entries []*pb.Entry) bool {
+	last = view.ScanFragments(read.GetAfterFragment(), func(inode *pb.Inode, entries []*pb.Entry) bool {
 		record := buildRecord(inode)
 		record.DependsOnRemovedSite = state.DependsOnSites(inode, removedSites)
 		record.Entries, record.Damage = entries, findDamage(view, read.GetShard(), inode, entries)
 		records[inode.Id] = record
-		if byteCount += record.SizeVT(); byteCount >= maxPageBytes {
-			last, hasMore = inode.Id, true
-		}
-		return !hasMore
+		byteCount += record.SizeVT()
+		return byteCount < maxPageBytes
 	})
 	for _, id := range view.ListIntentFragments(read.GetAfterFragment(), math.MaxInt) {
 		if record := records[id]; record != nil {
@@ -90,14 +90,14 @@ func scanRecords(view state.View, read *pb.FsckRead, transfers map[uint64][]*pb.
 		}
 	}
 	for id, copies := range transfers {
-		if id > read.GetAfterFragment() && id <= last {
+		if id > read.GetAfterFragment() && (last == 0 || id <= last) {
 			records[id] = cmp.Or(records[id], &pb.FsckRecord{Fragment: id})
 			records[id].Transfers = copies
 		}
 	}
 	return slices.SortedFunc(maps.Values(records), func(left, right *pb.FsckRecord) int {
 		return cmp.Compare(left.Fragment, right.Fragment)
-	}), hasMore
+	}), last
 }
 
 func buildRecord(inode *pb.Inode) *pb.FsckRecord {

@@ -64,7 +64,8 @@ func (audit *audit) scanShard(ctx context.Context, shard uint32) {
 	for isFinished := false; !isFinished && ctx.Err() == nil; {
 		audit.runAtSites(func(index int, site uint32) {
 			if needsRead(pages[index]) {
-				if pages[index] = audit.readPage(ctx, site, &pb.FsckRead{Shard: shard, AfterFragment: after}); after == 0 {
+				read := &pb.FsckRead{Shard: shard, AfterFragment: max(after, pages[index].LastScanned)}
+				if pages[index] = audit.readPage(ctx, site, read); read.AfterFragment == 0 {
 					firstMoves[index] = pages[index].GetMoveSequence()
 				}
 			}
