@@ -44,6 +44,9 @@ func (keeper *totalsKeeper) exceedsQuota(id uint64, mutation *pb.Mutation) bool 
 		return false
 	}
 	inode := keeper.view.GetHeader(id)
+	if inode == nil { // It has been released or purged while the mutation waited, which the execution reports.
+		return false
+	}
 	exceeded := keeper.rollup.GetExceededLimits(inode)
 	if mutation.GetCreate() != nil {
 		return exceeded != 0
