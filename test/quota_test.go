@@ -118,3 +118,14 @@ func TestQuotaHoldsAtAllSitesAndLosesNothingSaved(t *testing.T) {
 	requireScript(t, local, `"$0" quota clear .`)
 	waitForResult(t, "the quota has ended", nil, saveAtTokyo)
 }
+
+func TestQuotaForgetsARemovedSite(t *testing.T) {
+	cluster := startRecoveryCluster(t, 1)
+	show := cluster.GetPath("vancouver-1", "show")
+	requireScript(t, cluster.GetPath("vancouver-1"), `mkdir -p show/shot; "$0" hold show --at vancouver; "$0" hold show/shot --at london; truncate -s 2M show/shot/cache; "$0" quota set show --bytes 1MiB`)
+	createFile := func(attempt int) error { return os.WriteFile(fmt.Sprint(show, "/", attempt), nil, 0o644) }
+	waitForResult(t, "the other site's file exceeds the quota", syscall.EDQUOT, createFile)
+	cluster.RunSimCommand("site", "destroy", "london")
+	harness.RequireNoError(t, removeSite(t, cluster, "london"))
+	waitForResult(t, "the lost file no longer counts", nil, func(attempt int) error { return createFile(-attempt) })
+}

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/guhl-pictures/roamfs/internal/lab/sim"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
+	"github.com/guhl-pictures/roamfs/internal/mount/control"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
@@ -74,6 +77,7 @@ func TestRepairNamesLostDirectoriesWhoseParentWasLostToo(t *testing.T) {
 	cluster := startRecoveryCluster(t, 1)
 	writeRecoveryFiles(t, cluster, "london-1", "show/kept/small", "show/returned/shot/small", "show/unknown/small")
 	tokyo := func(path string) string { return cluster.GetPath("tokyo-1", path) }
+	cluster.RunCommand("quota", "set", cluster.GetPath("london-1", "show"), "--files", "1000")
 	cluster.RunCommand("move", tokyo("show/kept"), "--to", "tokyo", "--wait")
 	// The first of these leaves a pin on "returned" at tokyo.
 	cluster.RunCommand("move", tokyo("show/returned/shot"), "--to", "tokyo", "--wait")
@@ -84,4 +88,11 @@ func TestRepairNamesLostDirectoriesWhoseParentWasLostToo(t *testing.T) {
 	requireRepair(t, cluster, "tokyo-1", repairOutput{Lost: []string{"/show/returned"}, Rebuilt: []string{"/show"}})
 	requireRepair(t, cluster, "tokyo-1", repairOutput{})
 	harness.RequireNoError(t, checkRecoveryFiles(cluster, "vancouver-1", "show/kept/small"))
+	harness.WaitUntil(t, "the rebuilt directory has its quota", func() error {
+		usage, err := operator.RunJSON[control.TreeUsage](t.Context(), harness.Program, "usage", tokyo("show"))
+		if err == nil && usage.Quota == nil {
+			err = fmt.Errorf("its usage is %+v, expected a quota", usage)
+		}
+		return err
+	})
 }

@@ -12,6 +12,7 @@ func (keeper *totalsKeeper) startQuotaPolls() {
 	if len(directories) == 0 {
 		return
 	}
+	keeper.rollup.RetainSites(func(site uint32) bool { return !keeper.peers.isRemoved(site) }, keeper.env.Now())
 	for _, peer := range keeper.peers.all {
 		keeper.pollLocks.TryGo(keeper.scheduler, peer.site, func() { keeper.pollQuotas(peer.site, directories) })
 	}

@@ -143,3 +143,17 @@ func (rollup *Rollup) ReserveShare(directory uint64, site uint32, siteCount int,
 	}
 	rollup.pending.addDirectory(directory, now)
 }
+
+// RetainSites forgets the totals and the shares of the other sites for which isMember is false. No answer would replace them.
+func (rollup *Rollup) RetainSites(isMember func(site uint32) bool, now clock.Instant) {
+	isRemoved := func(site uint32, _ state.Totals) bool { return site != ownSite && !isMember(site) }
+	for _, directory := range rollup.ListQuotas() {
+		quota := rollup.quotas[directory]
+		previousCount := len(quota.latest) + len(quota.reserves)
+		maps.DeleteFunc(quota.latest, isRemoved)
+		maps.DeleteFunc(quota.reserves, isRemoved)
+		if len(quota.latest)+len(quota.reserves) != previousCount {
+			rollup.pending.addDirectory(directory, now)
+		}
+	}
+}

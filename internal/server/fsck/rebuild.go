@@ -135,6 +135,7 @@ func (repair *namespaceRepair) buildInode(id uint64, pin *pb.Inode) *pb.Inode {
 		return pin
 	case pin != nil:
 		inode.Mode, inode.Uid, inode.Gid, inode.Links, inode.Xattrs = pin.Mode, pin.Uid, pin.Gid, pin.Links, pin.Xattrs
+		inode.Quota = pin.Quota
 	case id == fragment.RootID:
 		inode.Mode = syscall.S_IFDIR | 0o755
 	}
