@@ -78,6 +78,9 @@ func TestQuotaHoldsAtAllSitesAndLosesNothingSaved(t *testing.T) {
 		if err := os.WriteFile(directory+"/saved", []byte("new"), 0o644); !errors.Is(err, syscall.EDQUOT) {
 			t.Fatalf("a rewrite with O_TRUNC in %s gave %v, expected EDQUOT", directory, err)
 		}
+		truncated := openTestFile(t, directory+"/saved", os.O_WRONLY)
+		expectErrno(t, "ftruncate to 0 bytes in "+directory, truncated.Truncate(0), syscall.EDQUOT)
+		_ = truncated.Close() // It can report the refused bytes, as below.
 		// The refused bytes fail the file's saves until the kernel has released their descriptor.
 		waitForResult(t, "a write in place is saved", nil, func(int) error {
 			file := openTestFile(t, directory+"/saved", os.O_WRONLY)

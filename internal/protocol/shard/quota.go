@@ -34,12 +34,11 @@ func (keeper *totalsKeeper) pollQuotas(site uint32, directories []uint64) {
 }
 
 // exceedsQuota reports whether a reached limit forbids mutation, whose first fragment is id. Whatever frees space, or
-// takes none, is permitted, except an open with O_TRUNC: it would discard saved bytes for new ones that are then refused.
+// takes none, is permitted, except a truncation to 0 bytes: it would discard saved bytes for new ones that are then refused.
 func (keeper *totalsKeeper) exceedsQuota(id uint64, mutation *pb.Mutation) bool {
 	update := mutation.GetUpdate()
 	change, write, attributes := update.GetCommitWrite().GetChange(), update.GetWriteThrough(), update.GetSetAttributes()
-	// The kernel sends that truncation without its descriptor, like one by path.
-	isRewrite := update.GetAcquireWrite().GetTruncate() || attributes != nil && attributes.Size != nil && *attributes.Size == 0 && !attributes.IsOpen
+	isRewrite := update.GetAcquireWrite().GetTruncate() || attributes != nil && attributes.Size != nil && *attributes.Size == 0
 	mayGrow := isRewrite || mutation.GetCreate() != nil || change != nil || write != nil || attributes.GetSize() > 0
 	if !mayGrow {
 		return false
