@@ -26,6 +26,7 @@ func (keeper *totalsKeeper) pollQuotas(site uint32, directories []uint64) {
 	for index, directory := range directories {
 		if len(answers) == len(directories) {
 			keeper.rollup.SetPeerTotals(directory, site, state.DecodeTotals(answers[index].GetTotals()), keeper.env.Now())
+			keeper.rollup.AddReachedLimits(directory, treeusage.LimitSet(answers[index].GetReachedLimits()), keeper.env.Now())
 		} else if reply.Code == pb.Code_CODE_UNREACHABLE {
 			keeper.rollup.ReserveShare(directory, site, 1+len(keeper.peers.all), keeper.env.Now())
 		}

@@ -163,7 +163,7 @@ func (keeper *totalsKeeper) serveTotalsRequest(from *pb.Address, request *pb.Tot
 			return makeCode(pb.Code_CODE_BUSY)
 		}
 		for _, directory := range kind.ListDirectories.GetDirectories() {
-			reply.Sites = append(reply.Sites, &pb.SiteTotals{Totals: keeper.rollup.GetTotals(directory).Encode()})
+			reply.Sites = append(reply.Sites, &pb.SiteTotals{Totals: keeper.rollup.GetTotals(directory).Encode(), ReachedLimits: uint32(keeper.rollup.GetReachedLimits(directory))})
 		}
 	case *pb.TotalsRequest_Report:
 		if from.Site != keeper.config.Site || from.Shard >= keeper.config.ShardCount || !keeper.isValidReport(kind.Report) {

@@ -34,6 +34,22 @@ type quotaState struct {
 	window [windowLength]map[uint32]state.Totals
 	// reserves has the share of each site that has not answered since its element of latest.
 	reserves map[uint32]state.Totals
+	// reached is the result of getReachedLimits at the last sample, with the answers of the other sites since.
+	reached LimitSet
+}
+
+func (quota *quotaState) sumWithReserves(bySite map[uint32]state.Totals) state.Totals {
+	return sumTotals(sumTotals(state.Totals{}, quota.reserves), bySite)
+}
+
+// getReachedLimits returns the limits that confirmed totals have reached at any site, unless the sum has been below them for a whole window since.
+// A move lowers the confirmed totals for a window, and can lower the sum for a moment.
+func (quota *quotaState) getReachedLimits() LimitSet {
+	recent := findExceededLimits(quota.limits, quota.sumWithReserves(quota.latest))
+	for _, sample := range quota.window {
+		recent |= findExceededLimits(quota.limits, quota.sumWithReserves(sample))
+	}
+	return findExceededLimits(quota.limits, quota.sumConfirmedTotals()) | quota.reached&recent
 }
 
 // sumConfirmedTotals adds the reserves, and each site's lowest values within the window.
@@ -54,10 +70,10 @@ func (quota *quotaState) sumConfirmedTotals() state.Totals {
 func (rollup *Rollup) SampleQuotas(now clock.Instant) {
 	for _, directory := range rollup.ListQuotas() {
 		quota := rollup.quotas[directory]
-		previous := quota.sumConfirmedTotals()
+		previousTotals, previousLimits := quota.sumConfirmedTotals(), quota.reached
 		copy(quota.window[:], quota.window[1:])
 		quota.window[windowLength-1] = maps.Clone(quota.latest)
-		if quota.sumConfirmedTotals() != previous {
+		if quota.reached = quota.getReachedLimits(); quota.reached != previousLimits || quota.sumConfirmedTotals() != previousTotals {
 			rollup.pending.addDirectory(directory, now)
 		}
 	}
@@ -107,7 +123,23 @@ func (rollup *Rollup) GetExceededLimits(inode *pb.Inode) (exceeded LimitSet) {
 	if quota == nil || inode.Quota == nil {
 		return exceeded
 	}
-	return exceeded | findExceededLimits(inode.Quota, quota.sumConfirmedTotals())
+	return exceeded | quota.getReachedLimits()&findExceededLimits(inode.Quota, quota.sumWithReserves(quota.latest))
+}
+
+// GetReachedLimits returns what another site passes to AddReachedLimits for directory.
+func (rollup *Rollup) GetReachedLimits(directory uint64) LimitSet {
+	if quota := rollup.quotas[directory]; quota != nil {
+		return quota.getReachedLimits()
+	}
+	return 0
+}
+
+// AddReachedLimits records that another site has confirmed limits of directory, so that a site to which its files move need not wait for a window.
+func (rollup *Rollup) AddReachedLimits(directory uint64, limits LimitSet, now clock.Instant) {
+	if quota := rollup.quotas[directory]; quota != nil && limits&^quota.reached != 0 {
+		quota.reached |= limits
+		rollup.pending.addDirectory(directory, now)
+	}
 }
 
 // ListQuotas returns, sorted, the directories of this shard for which the site needs the other sites' totals.

@@ -320,3 +320,37 @@ func TestMovedBytesCountOnce(t *testing.T) {
 		}
 	}
 }
+
+// The bytes move between two other sites, and count at neither for one sample.
+func TestReachedLimitOutlastsAMove(t *testing.T) {
+	const size, source, destination, root = 300, 2, 3, fragment.RootID
+	for _, isNewSite := range []bool{false, true} {
+		site := newSite(0)
+		site.changeInode(root, func(inode *pb.Inode) { inode.Quota = &pb.Quota{ByteLimit: size} })
+		site.runUntilCurrent()
+		rootLeader := site.leaders[fragment.GetShard(root)]
+		expectLimits := func(step string, expected LimitSet) {
+			if actual := rootLeader.GetExceededLimits(site.inodes[root]); actual != expected {
+				t.Errorf("%s (new site: %t), the exceeded limits are %b, expected %b", step, isNewSite, actual, expected)
+			}
+		}
+		if !isNewSite {
+			rootLeader.SetPeerTotals(root, source, state.Totals{ByteCount: size}, site.now)
+			site.runUntilCurrent()
+			rootLeader.SetPeerTotals(root, source, state.Totals{}, site.now)
+			rootLeader.SampleQuotas(site.now)
+		}
+		if rootLeader.SetPeerTotals(root, destination, state.Totals{ByteCount: size}, site.now); isNewSite {
+			rootLeader.AddReachedLimits(root, ByteLimit, site.now)
+		}
+		for range 2 * windowLength {
+			expectLimits("after the move", ByteLimit)
+			rootLeader.SampleQuotas(site.now)
+		}
+		rootLeader.SetPeerTotals(root, destination, state.Totals{ByteCount: size - 1}, site.now)
+		expectLimits("after a removal", 0)
+		site.runUntilCurrent()
+		rootLeader.SetPeerTotals(root, source, state.Totals{ByteCount: size - 1}, site.now)
+		expectLimits("while a later move counts twice", 0)
+	}
+}

@@ -527,7 +527,9 @@ type SiteTotals struct {
 	IsCounting    bool `protobuf:"varint,4,opt,name=is_counting,json=isCounting,proto3" json:"is_counting,omitempty"`
 	IsUnreachable bool `protobuf:"varint,5,opt,name=is_unreachable,json=isUnreachable,proto3" json:"is_unreachable,omitempty"`
 	// quota is that of the directory, if the site owns or pins it.
-	Quota         *Quota `protobuf:"bytes,6,opt,name=quota,proto3" json:"quota,omitempty"`
+	Quota *Quota `protobuf:"bytes,6,opt,name=quota,proto3" json:"quota,omitempty"`
+	// reached_limits answers list_directories. Bit 0 states that the site has found the limit of bytes reached, and bit 1 that of files.
+	ReachedLimits uint32 `protobuf:"varint,330,opt,name=reached_limits,json=reachedLimits,proto3" json:"reached_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +606,13 @@ func (x *SiteTotals) GetQuota() *Quota {
 	return nil
 }
 
+func (x *SiteTotals) GetReachedLimits() uint32 {
+	if x != nil {
+		return x.ReachedLimits
+	}
+	return 0
+}
+
 var File_totals_proto protoreflect.FileDescriptor
 
 const file_totals_proto_rawDesc = "" +
@@ -643,7 +652,7 @@ const file_totals_proto_rawDesc = "" +
 	"\x06age_ns\x18\x04 \x01(\x03R\x05ageNs\"h\n" +
 	"\vTotalsReply\x12/\n" +
 	"\breceiver\x18\x01 \x01(\v2\x13.roamfs.IncarnationR\breceiver\x12(\n" +
-	"\x05sites\x18\x02 \x03(\v2\x12.roamfs.SiteTotalsR\x05sites\"\xd0\x01\n" +
+	"\x05sites\x18\x02 \x03(\v2\x12.roamfs.SiteTotalsR\x05sites\"\xf8\x01\n" +
 	"\n" +
 	"SiteTotals\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12*\n" +
@@ -652,7 +661,8 @@ const file_totals_proto_rawDesc = "" +
 	"\vis_counting\x18\x04 \x01(\bR\n" +
 	"isCounting\x12%\n" +
 	"\x0eis_unreachable\x18\x05 \x01(\bR\risUnreachable\x12#\n" +
-	"\x05quota\x18\x06 \x01(\v2\r.roamfs.QuotaR\x05quotaB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	"\x05quota\x18\x06 \x01(\v2\r.roamfs.QuotaR\x05quota\x12&\n" +
+	"\x0ereached_limits\x18\xca\x02 \x01(\rR\rreachedLimitsB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_totals_proto_rawDescOnce sync.Once
