@@ -65,6 +65,7 @@ func TestTrash(t *testing.T) {
 	for name, check := range map[string]func(t *testing.T, local, remote string){
 		"files": checkTrashOfFiles, "trees": checkTrashOfTrees, "selection": checkTrashSelection, "rights": checkTrashRights,
 		"exposure": checkTrashExposure, "recreation": checkTrashOfRecreatedDirectories, "group": checkRestoreInheritsGroup,
+		"staging": checkTrashOmitsStagingDirectories,
 	} {
 		t.Run(name, func(t *testing.T) {
 			local := cluster.GetPath("vancouver-1", name)
@@ -185,6 +186,15 @@ func checkTrashOfRecreatedDirectories(t *testing.T, local, _ string) {
 		requireScript(t, local, fmt.Sprintf(`top=%d
 for version in 1 2 3; do mkdir -p $top/render/sub; touch $top/render/sub/$version; echo $version >$top/render/log; %s; done
 "$0" trash restore $top --since 1h; test "$(ls $top/render/sub | xargs)" = "1 2 3"; test "$(cat $top/render/log)" = 3`, index, removal))
+	}
+}
+
+func checkTrashOmitsStagingDirectories(t *testing.T, local, _ string) {
+	actual := requireScript(t, local, `mkdir shot; touch shot/scene; "$0" seal shot --as snapshot --wait >/dev/null 2>&1; rm shot/scene; "$0" restore snapshot shot >/dev/null 2>&1
+mkdir shot/.roamfs-restore-1; touch shot/.roamfs-restore-1/own shot/.roamfs-restore-2; rm -r shot/.roamfs-restore-[12] shot/scene
+"$0" trash restore shot --since 1h 2>/dev/null; find shot -mindepth 1 -printf '%P\n' | LC_ALL=C sort | xargs`)
+	if expected := ".roamfs-restore-1 .roamfs-restore-1/own .roamfs-restore-2 scene\n"; actual != expected {
+		t.Errorf("the restored names are %q, expected %q", actual, expected)
 	}
 }
 

@@ -163,6 +163,9 @@ func (run *restoration) useStagedTree(sourcePath string, parent *os.File, isMerg
 		return err
 	}
 	defer staging.Close()
+	if err := unix.Fsetxattr(int(staging.Fd()), sealedtree.StagingXattr, nil, 0); err != nil {
+		return &os.PathError{Op: "setxattr", Path: stagingPath, Err: err}
+	}
 	seal := control.SealParameters{StagedPaths: run.plan.encodePaths()}
 	if seal.Snapshot, err = control.FindNewPath(ctx, treePath); err != nil {
 		return err

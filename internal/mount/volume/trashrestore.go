@@ -196,7 +196,7 @@ func (restorer *trashRestorer) loadChildren(ctx context.Context, directories []u
 		}
 		removals := map[Name][]*pb.TrashEntry{}
 		for _, entry := range entries {
-			if entry.Reason == pb.TrashReason_TRASH_REASON_REMOVED {
+			if entry.Reason == pb.TrashReason_TRASH_REASON_REMOVED && !sealedtree.IsRemovedStagingDirectory(entry) {
 				name := Name{successors[entry.Link.Directory], string(entry.Link.Name)}
 				restorer.children[name.Directory][name.Name], removals[name] = entry, append(removals[name], entry)
 			}

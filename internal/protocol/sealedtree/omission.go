@@ -14,6 +14,15 @@ import (
 // StagingPrefix and digits form the name of a directory in which a restore prepares its files.
 const StagingPrefix = ".roamfs-restore-"
 
+// StagingXattr marks such a directory, so that the trash can tell it from a user's directory of that name.
+const StagingXattr = "user.roamfs.staging"
+
+// IsRemovedStagingDirectory reports whether entry is that of a directory which a restore has created for itself.
+func IsRemovedStagingDirectory(entry *pb.TrashEntry) bool {
+	isMarked := slices.ContainsFunc(entry.Inode.Xattrs, func(xattr *pb.Xattr) bool { return string(xattr.Name) == StagingXattr })
+	return isMarked && isStagingDirectory(&pb.Entry{Name: entry.Link.Name, Child: entry.Inode.Id})
+}
+
 // isStagingDirectory selects what no snapshot contains. A restore of that snapshot would bring back the unfinished work of another.
 func isStagingDirectory(entry *pb.Entry) bool {
 	digits, hasPrefix := bytes.CutPrefix(entry.Name, []byte(StagingPrefix))
