@@ -65,7 +65,7 @@ func TestTrash(t *testing.T) {
 	for name, check := range map[string]func(t *testing.T, local, remote string){
 		"files": checkTrashOfFiles, "trees": checkTrashOfTrees, "selection": checkTrashSelection, "rights": checkTrashRights,
 		"exposure": checkTrashExposure, "recreation": checkTrashOfRecreatedDirectories, "group": checkRestoreInheritsGroup,
-		"staging": checkTrashOmitsStagingDirectories,
+		"staging": checkTrashOmitsStagingDirectories, "transactions": checkTrashOmitsTransactionFiles,
 	} {
 		t.Run(name, func(t *testing.T) {
 			local := cluster.GetPath("vancouver-1", name)
@@ -196,6 +196,30 @@ mkdir shot/.roamfs-restore-1; touch shot/.roamfs-restore-1/own shot/.roamfs-rest
 	if expected := ".roamfs-restore-1 .roamfs-restore-1/own .roamfs-restore-2 scene\n"; actual != expected {
 		t.Errorf("the restored names are %q, expected %q", actual, expected)
 	}
+}
+
+func checkTrashOmitsTransactionFiles(t *testing.T, local, _ string) {
+	const commits = `connection = sqlite3.connect("tree/shots.db", isolation_level=None)
+connection.execute("create table shots(number)")
+for number in range(3): connection.execute("insert into shots values(?)", (number,))
+connection.close()
+`
+	const lock = `open("tree/old", "w").close(); lock = open("tree/lock", "w"); fcntl.lockf(lock, fcntl.LOCK_EX); open("tree/new", "w").close()
+`
+	for index, test := range []struct{ program, arguments, expected string }{
+		{commits + `shutil.rmtree("tree")`, "", "shots.db"},
+		{commits + `os.system("rm -r tree/*")`, "--since 1h", "shots.db"},
+		{commits, "--since 1h", "shots.db"},
+		{lock + `shutil.rmtree("tree")`, "", "lock new old"},
+		{lock + `os.remove("tree/old"); os.remove("tree/new")`, "--since 1h", "lock old"},
+	} {
+		actual := requireScript(t, local, fmt.Sprintf(`mkdir -p %d/tree; cd %[1]d; python3 -c 'import fcntl, os, shutil, sqlite3
+%s'; "$0" trash restore tree %s 2>/dev/null; ls tree | xargs`, index, test.program, test.arguments))
+		if actual != test.expected+"\n" {
+			t.Errorf("after the program\n%s\nthe restored tree has %q, expected %q", test.program, actual, test.expected)
+		}
+	}
+	requireScript(t, local, `"$0" trash restore 4/tree/new`)
 }
 
 // checkRestoreInheritsGroup restores as a user outside the group of a set-group-ID directory.

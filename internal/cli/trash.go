@@ -160,7 +160,7 @@ func (options *trashRestoreOptions) restoreTrash(command *cobra.Command, argumen
 	err = printOutput(command, result, func(io.Writer) error {
 		fmt.Fprintf(command.ErrOrStderr(), "Restored %s, %s\n", english.Plural(int(result.RestoredCount), "name", ""), humanize.IBytes(result.ByteCount))
 		if result.UnselectedCount > 0 {
-			fmt.Fprintf(command.ErrOrStderr(), "The trash has %s from earlier removals there; --since selects by time\n", english.Plural(int(result.UnselectedCount), "more name", ""))
+			fmt.Fprintf(command.ErrOrStderr(), "The trash has %s from earlier removals or transactions there; --since selects by time, and each can be restored by its path\n", english.Plural(int(result.UnselectedCount), "more name", ""))
 		}
 		return nil
 	})

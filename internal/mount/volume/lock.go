@@ -177,7 +177,11 @@ func (volume *Volume) sendLock(file *inodeState, lock *pb.Lock, holder *Handle, 
 	table := file.getLockTable()
 	wasEmpty := len(table.holders) == 0
 	defer func() {
-		if isEmpty := len(table.holders) == 0; wasEmpty && !isEmpty {
+		isEmpty := len(table.holders) == 0
+		if isEmpty {
+			volume.lockedFiles.Delete(file)
+		}
+		if wasEmpty && !isEmpty {
 			volume.states.retainState(file.id)
 		} else if isEmpty && !wasEmpty {
 			volume.states.releaseState(file)

@@ -41,6 +41,8 @@ type confirmedLocks struct {
 	failedHandles []*Handle
 	// uncommitted is nil unless locks has delegated changes that the owner may lack.
 	uncommitted *uncommittedLocks
+	// exclusiveStarts is indexed by process. An element is valid while that has an exclusive lock.
+	exclusiveStarts map[uint32]exclusiveLockStart
 }
 
 // lockLoss is one fence of this mount on a file.
@@ -105,6 +107,7 @@ func (confirmed *confirmedLocks) pruneDependentsLocked() {
 func (confirmed *confirmedLocks) addLock(lock *pb.Lock, handle *Handle, inode *pb.Inode) {
 	confirmed.mutex.Lock()
 	defer confirmed.mutex.Unlock()
+	handle.volume.recordLockStartLocked(handle.state, lock, inode)
 	confirmed.locks, confirmed.version = state.ReplaceLocks(confirmed.locks, lock.CloneVT()), inode.Version
 	confirmed.addDependentLocked(getLockOwner(lock), handle)
 	if !state.HasLock(inode, handle.volume.session.GetMountID()) {

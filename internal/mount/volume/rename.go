@@ -103,6 +103,9 @@ func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, na
 		if err != nil {
 			return err
 		}
+		if claimant != nil && !isDirectory {
+			claimant.LockedFile = volume.findLockedFile(ctx, uint32(claimant.Process), name.Directory, child)
+		}
 		remove := &pb.Remove{Directory: name.Directory, Entry: current[0].entry}
 		if remove.ChildVersion, err = volume.fetchRequiredVersion(ctx, child); err != nil {
 			return err

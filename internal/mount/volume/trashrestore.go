@@ -230,13 +230,14 @@ func (restorer *trashRestorer) selectPredecessors(entries []*pb.TrashEntry) {
 // selectChildren deletes the entries that stay in the trash from children, and returns the names of the directories among the others. What
 // another process has removed was no part of the tree: an old lock file or journal would do harm.
 func (restorer *trashRestorer) selectChildren(children map[string]*pb.TrashEntry) (directoryNames []string) {
+	isTransactionFile := listTransactionFiles(children)
 	for name, entry := range children {
 		isSelected := entry.Remover == restorer.remover
 		if restorer.request.Since != 0 {
 			isSelected = entry.TimeNs >= restorer.minTimeNs
 		}
 		switch {
-		case !isSelected:
+		case !isSelected || isTransactionFile[name]:
 			restorer.result.UnselectedCount++
 			delete(children, name)
 		case !restorer.couldRead(entry):

@@ -108,6 +108,8 @@ type Volume struct {
 	// lostWrites has the files whose writes were discarded after a refused close.
 	lostWrites  lostCreates
 	writeLosses writeLossTable
+	// lockedFiles has as a key each *inodeState that has had an exclusive lock since it last had no lock.
+	lockedFiles sync.Map
 	// missingNames is used by failed lookups.
 	missingNames missingNames
 	// releases has the key of each write lease that is being released on request.

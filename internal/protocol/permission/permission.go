@@ -32,7 +32,7 @@ func SquashRoot(caller *pb.Credentials) *pb.Credentials {
 	return &pb.Credentials{
 		Uid: cmp.Or(caller.GetUid(), NobodyID), Gid: cmp.Or(caller.GetGid(), NobodyID),
 		Groups:     slices.DeleteFunc(slices.Clone(caller.GetGroups()), func(group uint32) bool { return group == 0 }),
-		IsSquashed: true, IsChecked: true, Owned: caller.GetOwned(), Process: caller.GetProcess(), Umask: caller.GetUmask(),
+		IsSquashed: true, IsChecked: true, Owned: caller.GetOwned(), Process: caller.GetProcess(), LockedFile: caller.GetLockedFile(), Umask: caller.GetUmask(),
 		HasUnknownGroups: caller.GetHasUnknownGroups() && caller.Uid != 0, // The kernel checks no group of root.
 	}
 }

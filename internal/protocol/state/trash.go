@@ -78,7 +78,7 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 	entry := &pb.TrashEntry{
 		Key: &pb.TrashKey{Site: state.site, Number: state.GetLastTrashNumber() + edit.trashEntryCount}, Link: link, Reason: reason,
 		TimeNs: edit.timeNs, ExpiryTimeNs: edit.timeNs + edit.origin.TrashRetentionNs, Uid: caller.GetUid(), Remover: cmp.Or(caller.GetProcess(), edit.origin.Mount),
-		Inode: copyAttributes(inode), Directory: copyAttributes(state.getOwnedOrPinned(link.Directory)),
+		Inode: copyAttributes(inode), Directory: copyAttributes(state.getOwnedOrPinned(link.Directory)), LockedFile: caller.GetLockedFile(),
 	}
 	stored := state.AddSlices(&pb.Inode{Id: inode.Id, Slices: inode.Slices, OmittedSliceCount: inode.OmittedSliceCount})
 	content := &pb.TrashContent{Slices: fragment.ShareSlices(stored.Slices, inode.Id)}

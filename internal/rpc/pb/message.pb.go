@@ -2372,7 +2372,10 @@ type Credentials struct {
 	// process, if not 0, is equal in the removals of one process or command. It becomes TrashEntry.remover.
 	Process uint64 `protobuf:"fixed64,250,opt,name=process,proto3" json:"process,omitempty"`
 	// umask is removed from the mode of a Create, unless the directory has a default ACL.
-	Umask         uint32 `protobuf:"varint,260,opt,name=umask,proto3" json:"umask,omitempty"`
+	Umask uint32 `protobuf:"varint,260,opt,name=umask,proto3" json:"umask,omitempty"`
+	// locked_file, if not 0, is a file in the directory of a Remove on which the process has an exclusive lock. The removed
+	// file is that one, or has been modified under that lock. It becomes TrashEntry.locked_file.
+	LockedFile    uint64 `protobuf:"fixed64,330,opt,name=locked_file,json=lockedFile,proto3" json:"locked_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2487,6 +2490,13 @@ func (x *Credentials) GetProcess() uint64 {
 func (x *Credentials) GetUmask() uint32 {
 	if x != nil {
 		return x.Umask
+	}
+	return 0
+}
+
+func (x *Credentials) GetLockedFile() uint64 {
+	if x != nil {
+		return x.LockedFile
 	}
 	return 0
 }
@@ -5892,7 +5902,7 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x18\x02 \x03(\x04R\n" +
 	"unresolved\x12 \n" +
-	"\vunconfirmed\x18\x03 \x03(\x04R\vunconfirmed\"\x8c\x03\n" +
+	"\vunconfirmed\x18\x03 \x03(\x04R\vunconfirmed\"\xae\x03\n" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
@@ -5908,7 +5918,9 @@ const file_message_proto_rawDesc = "" +
 	"\x11may_link_any_file\x18\n" +
 	" \x01(\bR\x0emayLinkAnyFile\x12\x19\n" +
 	"\aprocess\x18\xfa\x01 \x01(\x06R\aprocess\x12\x15\n" +
-	"\x05umask\x18\x84\x02 \x01(\rR\x05umask\"Y\n" +
+	"\x05umask\x18\x84\x02 \x01(\rR\x05umask\x12 \n" +
+	"\vlocked_file\x18\xca\x02 \x01(\x06R\n" +
+	"lockedFile\"Y\n" +
 	"\rUserNamespace\x12#\n" +
 	"\x04uids\x18\x01 \x03(\v2\x0f.roamfs.IDRangeR\x04uids\x12#\n" +
 	"\x04gids\x18\x02 \x03(\v2\x0f.roamfs.IDRangeR\x04gids\"5\n" +

@@ -780,6 +780,7 @@ func (m *Credentials) CloneVT() *Credentials {
 	r.MayLinkAnyFile = m.MayLinkAnyFile
 	r.Process = m.Process
 	r.Umask = m.Umask
+	r.LockedFile = m.LockedFile
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -4469,6 +4470,14 @@ func (m *Credentials) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockedFile != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LockedFile))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd1
 	}
 	if m.Umask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Umask))
@@ -8773,6 +8782,9 @@ func (m *Credentials) SizeVT() (n int) {
 	}
 	if m.Umask != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Umask))
+	}
+	if m.LockedFile != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15410,6 +15422,16 @@ func (m *Credentials) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 330:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedFile", wireType)
+			}
+			m.LockedFile = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LockedFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27570,6 +27592,16 @@ func (m *Credentials) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 330:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedFile", wireType)
+			}
+			m.LockedFile = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LockedFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

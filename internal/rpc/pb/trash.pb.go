@@ -94,7 +94,9 @@ type TrashEntry struct {
 	// foreign_sites has bit N set if it has an extent at another site N.
 	ForeignSites uint32 `protobuf:"varint,11,opt,name=foreign_sites,json=foreignSites,proto3" json:"foreign_sites,omitempty"`
 	// shared_bytes is the part of extent_bytes that another name, file, snapshot or entry may have had at time_ns.
-	SharedBytes   uint64 `protobuf:"varint,255,opt,name=shared_bytes,json=sharedBytes,proto3" json:"shared_bytes,omitempty"`
+	SharedBytes uint64 `protobuf:"varint,255,opt,name=shared_bytes,json=sharedBytes,proto3" json:"shared_bytes,omitempty"`
+	// locked_file is that of the remover's Credentials.
+	LockedFile    uint64 `protobuf:"fixed64,330,opt,name=locked_file,json=lockedFile,proto3" json:"locked_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +211,13 @@ func (x *TrashEntry) GetForeignSites() uint32 {
 func (x *TrashEntry) GetSharedBytes() uint64 {
 	if x != nil {
 		return x.SharedBytes
+	}
+	return 0
+}
+
+func (x *TrashEntry) GetLockedFile() uint64 {
+	if x != nil {
+		return x.LockedFile
 	}
 	return 0
 }
@@ -608,7 +617,7 @@ var File_trash_proto protoreflect.FileDescriptor
 
 const file_trash_proto_rawDesc = "" +
 	"\n" +
-	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xae\x03\n" +
+	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xd0\x03\n" +
 	"\n" +
 	"TrashEntry\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.roamfs.TrashKeyR\x03key\x12&\n" +
@@ -623,7 +632,9 @@ const file_trash_proto_rawDesc = "" +
 	"\fextent_bytes\x18\n" +
 	" \x01(\x04R\vextentBytes\x12#\n" +
 	"\rforeign_sites\x18\v \x01(\rR\fforeignSites\x12\"\n" +
-	"\fshared_bytes\x18\xff\x01 \x01(\x04R\vsharedBytes\"\\\n" +
+	"\fshared_bytes\x18\xff\x01 \x01(\x04R\vsharedBytes\x12 \n" +
+	"\vlocked_file\x18\xca\x02 \x01(\x06R\n" +
+	"lockedFile\"\\\n" +
 	"\fTrashContent\x12%\n" +
 	"\x0einline_content\x18\x01 \x01(\fR\rinlineContent\x12%\n" +
 	"\x06slices\x18\x02 \x03(\v2\r.roamfs.SliceR\x06slices\"\x82\x02\n" +

@@ -37,6 +37,7 @@ func (m *TrashEntry) CloneVT() *TrashEntry {
 	r.ExtentBytes = m.ExtentBytes
 	r.ForeignSites = m.ForeignSites
 	r.SharedBytes = m.SharedBytes
+	r.LockedFile = m.LockedFile
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -262,6 +263,14 @@ func (m *TrashEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockedFile != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LockedFile))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd1
 	}
 	if m.SharedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedBytes))
@@ -776,6 +785,9 @@ func (m *TrashEntry) SizeVT() (n int) {
 	if m.SharedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SharedBytes))
 	}
+	if m.LockedFile != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1240,6 +1252,16 @@ func (m *TrashEntry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 330:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedFile", wireType)
+			}
+			m.LockedFile = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LockedFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2388,6 +2410,16 @@ func (m *TrashEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 330:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedFile", wireType)
+			}
+			m.LockedFile = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LockedFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

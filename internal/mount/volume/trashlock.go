@@ -1,0 +1,80 @@
+package volume
+
+import (
+	"context"
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// A file that a process writes and removes under one exclusive lock on another file of that directory is part of a transaction, as a
+// rollback journal is. Its return would undo that transaction, so the restore of a tree leaves it in the trash. See journal/trash.md.
+
+// exclusiveLockStart describes a file at the request that gave a process its first exclusive lock on it.
+type exclusiveLockStart struct {
+	timeNs int64
+	links  []*pb.ParentLink
+}
+
+func (confirmed *confirmedLocks) hasExclusiveLockLocked(process uint32) bool {
+	return slices.ContainsFunc(confirmed.locks, func(lock *pb.Lock) bool { return lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE && lock.Pid == process })
+}
+
+// recordLockStartLocked precedes the addition of lock, which has been granted on inode, to the locks of file.
+func (volume *Volume) recordLockStartLocked(file *inodeState, lock *pb.Lock, inode *pb.Inode) {
+	confirmed := &file.getLockTable().confirmed
+	if lock.Type != pb.LockType_LOCK_TYPE_EXCLUSIVE || confirmed.hasExclusiveLockLocked(lock.Pid) {
+		return
+	}
+	if confirmed.exclusiveStarts == nil {
+		confirmed.exclusiveStarts = map[uint32]exclusiveLockStart{}
+	}
+	for process := range confirmed.exclusiveStarts {
+		if !confirmed.hasExclusiveLockLocked(process) {
+			delete(confirmed.exclusiveStarts, process)
+		}
+	}
+	confirmed.exclusiveStarts[lock.Pid] = exclusiveLockStart{clock.GetWallTime().UnixNano(), inode.Links}
+	volume.lockedFiles.Store(file, nil)
+}
+
+// findLockedFile returns Credentials.locked_file for the removal of child from directory by process. Of several locks, the latest counts.
+func (volume *Volume) findLockedFile(ctx context.Context, process uint32, directory, child uint64) (lockedFile uint64) {
+	var startNs int64
+	for key := range volume.lockedFiles.Range {
+		file := key.(*inodeState)
+		confirmed := &file.getLockTable().confirmed
+		confirmed.mutex.Lock()
+		start := confirmed.exclusiveStarts[process]
+		isInDirectory := slices.ContainsFunc(start.links, func(link *pb.ParentLink) bool { return link.Directory == directory })
+		if isInDirectory && start.timeNs > startNs && confirmed.hasExclusiveLockLocked(process) {
+			lockedFile, startNs = file.id, start.timeNs
+		}
+		confirmed.mutex.Unlock()
+	}
+	if lockedFile == 0 || lockedFile == child {
+		return lockedFile
+	}
+	if attributes, err := volume.GetAttributes(ctx, child); err == nil && attributes.MtimeNs < startNs {
+		return 0
+	}
+	return lockedFile
+}
+
+// listTransactionFiles returns the names in removals, the newest removal of each name of one directory, that were part of a transaction.
+// That is not so if the locked file has been removed under its lock too, as when a process removes a tree with its own lock file.
+func listTransactionFiles(removals map[string]*pb.TrashEntry) map[string]bool {
+	removers, isListed := map[uint64]uint64{}, map[string]bool{}
+	for _, entry := range removals {
+		if entry.LockedFile == entry.Inode.Id {
+			removers[entry.LockedFile] = entry.Remover
+		}
+	}
+	for name, entry := range removals {
+		if entry.LockedFile != 0 && removers[entry.LockedFile] != entry.Remover {
+			isListed[name] = true
+		}
+	}
+	return isListed
+}
