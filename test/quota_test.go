@@ -92,6 +92,7 @@ func TestQuotaHoldsAtAllSitesAndLosesNothingSaved(t *testing.T) {
 			t.Fatalf("%s/saved has %d bytes that start with %.20q", directory, len(saved), saved)
 		}
 	}
+	checkRefusalIsReportedOnce(t, local+"/near/saved")
 	harness.RequireNoError(t, os.WriteFile(cluster.GetPath("vancouver-1", "outside"), content, 0o644))
 
 	saveAtTokyo := func(attempt int) error {
@@ -131,4 +132,25 @@ func TestQuotaForgetsARemovedSite(t *testing.T) {
 	cluster.RunSimCommand("site", "destroy", "london")
 	harness.RequireNoError(t, removeSite(t, cluster, "london"))
 	waitForResult(t, "the lost file no longer counts", nil, func(attempt int) error { return createFile(-attempt) })
+}
+
+// checkRefusalIsReportedOnce appends to path, whose quota is reached. As on a local disk, the fsync of a new descriptor
+// fails if and only if a write has succeeded and been lost, and no fsync has reported that.
+func checkRefusalIsReportedOnce(t *testing.T, path string) {
+	syncNewDescriptor := func() error {
+		file := openTestFile(t, path, os.O_RDONLY)
+		return errors.Join(file.Sync(), file.Close())
+	}
+	_ = syncNewDescriptor() // It reports the earlier refusals.
+	for _, isSynced := range []bool{false, true} {
+		file := openTestFile(t, path, os.O_WRONLY|os.O_APPEND)
+		_, writeErr := file.WriteString("x")
+		if isSynced && writeErr == nil {
+			expectErrno(t, "the fsync of an append", file.Sync(), syscall.EDQUOT)
+		}
+		expectErrno(t, "the append or its close", errors.Join(writeErr, file.Close()), syscall.EDQUOT)
+		if err := syncNewDescriptor(); errors.Is(err, syscall.EDQUOT) != (writeErr == nil && !isSynced) {
+			t.Errorf("after an append that gave %v (synced: %t), the fsync of a new descriptor gave %v", writeErr, isSynced, err)
+		}
+	}
 }

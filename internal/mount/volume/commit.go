@@ -30,6 +30,17 @@ func (writer *fileWriter) runCommit(mode commitMode) error {
 	return writer.commitBuffer(mode)
 }
 
+// commitForSync is runCommit for a Sync, which returns its error to the application.
+func (writer *fileWriter) commitForSync() error {
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	err := writer.commitBuffer(commitAndKeep)
+	if err != nil && !session.IsOutcomeUnknown(err) && writer.buffer.IsDirty() {
+		writer.isRejectionReported = true
+	}
+	return err
+}
+
 // commitOrDiscard is commitBuffer for a call that may come from a handle without unsaved bytes. Losing the
 // buffer to a fence is not its error: every handle that wrote to it has the failure. A lost create is,
 // because the file is then gone.
@@ -178,6 +189,9 @@ func (writer *fileWriter) handleFailure(mode commitMode, cause error, isCreate b
 		return writer.abandonLease(cause)
 	case mode == commitAndRelease && writer.buffer.IsDirty():
 		// Other mounts may be waiting for the lease, and a retry would fail again.
+		if writer.hasOnlyUnacknowledgedChange && writer.lastMappableHandle == 0 { // A store into a mapping has no call that could fail.
+			clear(writer.unsavedHandles)
+		}
 		writer.discardBuffer(cause)
 		_ = writer.commitBuffer(commitAndRelease) // The loss is the error to report.
 	}

@@ -58,6 +58,10 @@ type fileWriter struct {
 	unsavedHandles map[*Handle]struct{}
 	// changeCount is the number of changes in the buffer.
 	changeCount int
+	// isRejectionReported states that a Sync has failed because the buffer was rejected, and that no change has followed.
+	isRejectionReported bool
+	// hasOnlyUnacknowledgedChange states that the call of the buffer's only change waits for the commit. Its error then loses nothing.
+	hasOnlyUnacknowledgedChange bool
 	// lastMappableHandle is the file's handleCount when the buffer last received stores of a memory mapping, or 0 if it has none.
 	lastMappableHandle uint64
 	// lastChange is when the previous change returned. runLength counts the latest changes that were less than maxStreamGap apart.
@@ -200,9 +204,16 @@ func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, isLe
 			// The read lease is withheld for another mount's mutation, which may be waiting for the
 			// write lease. The change needs none if it is committed before it is acknowledged.
 			RunWriteHook(ctx)
-			return cmp.Or(writer.applyChange(ctx, handle, unleased, change), writer.commitBuffer(writer.getReleaseMode()))
+			return writer.applyAndCommit(ctx, handle, unleased, change)
 		}
 	}
+}
+
+// applyAndCommit is applyChange for a change that is committed before its call returns.
+func (writer *fileWriter) applyAndCommit(ctx context.Context, handle *Handle, base *pb.Inode, change func(base *pb.Inode) error) error {
+	writer.hasOnlyUnacknowledgedChange = !writer.hasUnsavedState()
+	defer func() { writer.hasOnlyUnacknowledgedChange = false }()
+	return cmp.Or(writer.applyChange(ctx, handle, base, change), writer.commitBuffer(writer.getReleaseMode()))
 }
 
 // peekLeasedInode returns the committed inode if the write lease and a read lease are held, and otherwise nil.
@@ -226,6 +237,7 @@ func (writer *fileWriter) applyChange(ctx context.Context, handle *Handle, base 
 	if err == nil && writer.buffer.IsDirty() {
 		writer.unsavedHandles[handle] = struct{}{}
 		writer.changeCount++
+		writer.isRejectionReported = false
 	}
 	return err
 }
@@ -286,7 +298,7 @@ func (writer *fileWriter) revalidateLease(ctx context.Context) (unleased *pb.Ino
 // resetBuffer replaces the buffer by an empty one.
 func (writer *fileWriter) resetBuffer() {
 	clear(writer.unsavedHandles)
-	writer.lastMappableHandle, writer.changeCount = 0, 0
+	writer.lastMappableHandle, writer.changeCount, writer.isRejectionReported = 0, 0, false
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	writer.buffer, writer.uploads.failed, writer.uploads.err = new(filebuffer.Buffer), nil, nil
@@ -298,7 +310,11 @@ func (writer *fileWriter) resetBuffer() {
 func (writer *fileWriter) discardBuffer(cause error) {
 	if cause != nil && len(writer.unsavedHandles) > 0 {
 		writer.state.recordLossTime()
-		writer.volume.writeLosses.recordLoss(writer.state.id, cause)
+		if writer.isRejectionReported {
+			writer.volume.writeLosses.recordReportedLoss(writer.state, cause)
+		} else {
+			writer.volume.writeLosses.recordLoss(writer.state.id, cause)
+		}
 	}
 	for handle := range writer.unsavedHandles {
 		if cause != nil {

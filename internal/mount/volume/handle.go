@@ -180,7 +180,7 @@ func (handle *Handle) Sync(ctx context.Context) error {
 	}
 	var err error
 	if writer := handle.state.fileWriter.Load(); writer != nil {
-		err = writer.runCommit(commitAndKeep)
+		err = writer.commitForSync()
 	}
 	if err == nil {
 		handle.state.hasRefusedStores.Store(false)

@@ -29,6 +29,13 @@ func (table *writeLossTable) recordLoss(file uint64, cause error) {
 	table.byFile[file] = &writeLoss{cause: cause}
 }
 
+// recordReportedLoss is recordLoss for writes whose rejection a Sync has reported already. It fails only the handles that exist now.
+func (table *writeLossTable) recordReportedLoss(state *inodeState, cause error) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	state.reportedLoss = &writeLoss{cause, state.handleCount.Load()}
+}
+
 // reportLoss returns the error that a Sync of handle must give for a loss, or nil.
 func (table *writeLossTable) reportLoss(handle *Handle) error {
 	table.mutex.Lock()

@@ -1,8 +1,10 @@
 package volume
 
 import (
+	"cmp"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -11,11 +13,13 @@ import (
 // loseWrite makes a write that exceeds the capacity of startLimitedSite, and discards it as a recall would.
 func loseWrite(t *testing.T, handle *Handle) {
 	t.Helper()
-	err := handle.Write(t.Context(), make([]byte, excessLength), 0)
-	if err == nil { // A write that finds no read lease is committed at once.
-		err = stopTimer(handle).runCommit(commitAndRelease)
+	// A write that finds no read lease is committed at once, and its refusal is no loss.
+	for attempt := 0; handle.Write(t.Context(), make([]byte, excessLength), 0) != nil; attempt++ {
+		if time.Sleep(50 * time.Millisecond); attempt == 100 {
+			t.Fatal("no write has been buffered")
+		}
 	}
-	requireErrno(t, err, syscall.ENOSPC)
+	requireErrno(t, stopTimer(handle).runCommit(commitAndRelease), syscall.ENOSPC)
 }
 
 func TestSyncReportsTheLostWriteOfAnotherHandle(t *testing.T) {
@@ -93,4 +97,22 @@ func TestSyncOfAReadOnlyHandleReportsLostStores(t *testing.T) {
 	requireErrno(t, own.openFile(file, syscall.O_RDWR).Sync(ctx), syscall.EIO)
 	requireErrno(t, own.openFile(file, syscall.O_RDWR).Sync(ctx), 0)
 	requireErrno(t, other.Sync(ctx), syscall.EIO)
+}
+
+// These are the steps of a write that finds the read lease withheld.
+func TestRefusedWriteIsNoLoss(t *testing.T) {
+	_, own := startLimitedSite(t)
+	ctx, file := t.Context(), own.saveFile(fragment.RootID, "file", []byte("saved"))
+	written := own.openFile(file, syscall.O_WRONLY)
+	writer := own.getFileWriter(written.state)
+	writer.operation.Lock()
+	err := cmp.Or(writer.prepareChange(ctx, written, false), writer.applyAndCommit(ctx, written, &pb.Inode{Id: file}, func(*pb.Inode) error {
+		writer.writeLocked(make([]byte, excessLength), 0, 1)
+		return nil
+	}))
+	writer.operation.Unlock()
+	requireErrno(t, err, syscall.ENOSPC)
+	requireErrno(t, own.openFile(file, syscall.O_RDONLY).Sync(ctx), 0)
+	requireErrno(t, written.Sync(ctx), 0)
+	own.requireContent(file, []byte("saved"))
 }
