@@ -2,7 +2,9 @@ package prefetch
 
 import (
 	"slices"
+	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/workingset"
 )
@@ -26,7 +28,20 @@ type nameReplay struct {
 	// cursor is the number of accesses that have been examined.
 	cursor int
 	// waiting has the directories among those whose names have not been accepted.
-	waiting []*replayedMember
+	waiting []*waitingNames
+}
+
+// Each offer of a directory's names checks all its ancestors. The delay after a rejected one doubles from minOfferDelay to maxOfferDelay.
+const (
+	minOfferDelay = 4 * time.Millisecond
+	maxOfferDelay = 250 * time.Millisecond
+)
+
+type waitingNames struct {
+	*replayedMember
+	// The next offer is due offerDelay after rejectedAt.
+	rejectedAt clock.Instant
+	offerDelay time.Duration
 }
 
 // recordMissingNames gives each directory of recorded its missing names. The kernel answers most of an application's own
@@ -59,11 +74,18 @@ func (plan *planner) replayMissingNames(running *replay) {
 			ids = append(ids, access.Member.ID)
 		}
 		if len(access.Member.MissingNames) > 0 {
-			names.waiting = append(names.waiting, running.states[access.Member])
+			names.waiting = append(names.waiting, &waitingNames{replayedMember: running.states[access.Member]})
 		}
 	}
 	plan.nameReplayer.ExpectUses(ids)
-	names.waiting = slices.DeleteFunc(names.waiting, func(directory *replayedMember) bool {
-		return directory.isLoaded && (directory.inode == nil || plan.nameReplayer.ReplayMissingNames(directory.ID, directory.MissingNames))
-	})
+	names.waiting = slices.DeleteFunc(names.waiting, plan.offerNames)
+}
+
+// offerNames reports whether directory needs no further offer.
+func (plan *planner) offerNames(directory *waitingNames) (isFinished bool) {
+	if !directory.isLoaded || plan.now.Sub(directory.rejectedAt) < directory.offerDelay {
+		return false
+	}
+	directory.rejectedAt, directory.offerDelay = plan.now, min(max(2*directory.offerDelay, minOfferDelay), maxOfferDelay)
+	return directory.inode == nil || plan.nameReplayer.ReplayMissingNames(directory.ID, directory.MissingNames)
 }

@@ -4,8 +4,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/workingset"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // fakeNameReplayer has one missing name in each directory, and rejects the first attempt to replay it.
@@ -37,5 +39,28 @@ func TestMissingNamesOfEachDirectoryAreReplayedUntilTheyAreAccepted(t *testing.T
 	maps.DeleteFunc(replayer.attemptCounts, func(_ uint64, count int) bool { return count != 2 })
 	if acceptedCount := len(replayer.attemptCounts); acceptedCount < 3*len(assets) {
 		t.Errorf("the names of %d directories were offered exactly twice, expected at least %d", acceptedCount, 3*len(assets))
+	}
+}
+
+// rejectingReplayer lacks an ancestor of each directory.
+type rejectingReplayer struct{ fakeNameReplayer }
+
+func (replayer rejectingReplayer) ReplayMissingNames(directory uint64, _ []workingset.NameBlock) bool {
+	replayer.attemptCounts[directory]++
+	return false
+}
+
+func TestRejectedNamesAreOfferedLessAndLessOften(t *testing.T) {
+	const directory, roundCount = 3, 1000
+	replayer := rejectingReplayer{fakeNameReplayer{map[uint64]int{}}}
+	plan, running := newModel(buildLibrary(1)).plan, &replay{}
+	plan.nameReplayer = replayer
+	running.names.waiting = []*waitingNames{{replayedMember: &replayedMember{Member: &workingset.Member{ID: directory}, inode: &pb.Inode{}, isLoaded: true}}}
+	for range roundCount {
+		plan.now = plan.now.Add(time.Millisecond)
+		plan.replayMissingNames(running)
+	}
+	if count := replayer.attemptCounts[directory]; count < 4 || count > 12 {
+		t.Errorf("%d rounds in one second have made %d offers, expected 4 to 12", roundCount, count)
 	}
 }
