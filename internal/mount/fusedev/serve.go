@@ -49,11 +49,12 @@ type server struct {
 	ctx    context.Context
 	stop   context.CancelCauseFunc
 	// The waits of waiters end when ctx does.
-	waiters     waiterPool
-	readerLimit int32
-	mayPoll     bool
-	goroutines  sync.WaitGroup
-	interrupts  interruptTable
+	waiters        waiterPool
+	readerLimit    int32
+	hasCoresToPoll bool
+	saturation     saturationMonitor
+	goroutines     sync.WaitGroup
+	interrupts     interruptTable
 	// unpark hands a count in readerCount to a parked worker.
 	unpark                   chan struct{}
 	readerCount, workerCount atomic.Int32
@@ -97,7 +98,7 @@ func (device *Device) Serve(ctx context.Context, handle Handler) error {
 	coreShare := runtime.GOMAXPROCS(0) / coresPerReader
 	server := &server{
 		device: device, handle: handle, waiters: waiters, unpark: make(chan struct{}),
-		readerLimit: int32(min(max(coreShare, idleReaderCount), maxReaderCount)), mayPoll: coreShare > 0,
+		readerLimit: int32(min(max(coreShare, idleReaderCount), maxReaderCount)), hasCoresToPoll: coreShare > 0,
 		interrupts: interruptTable{cancels: map[uint64]context.CancelFunc{}},
 	}
 	server.ctx, server.stop = context.WithCancelCause(ctx)
@@ -258,7 +259,7 @@ func (worker *worker) receiveRequest() bool {
 			if !worker.parkIfAbove(idleReaderCount) {
 				return false
 			}
-			if start = time.Now(); worker.mayPoll {
+			if start = time.Now(); worker.mayPoll() {
 				pollLimit = pollDuration
 			}
 		default:
@@ -275,14 +276,18 @@ func (worker *worker) receiveRequest() bool {
 	return false
 }
 
+func (server *server) mayPoll() bool {
+	return server.hasCoresToPoll && !server.saturation.isSaturated()
+}
+
 func (worker *worker) getPollLimit() time.Duration {
 	switch {
-	case worker.mayPoll && worker.averageWait < busyWaitLimit:
-		return longPollDuration
-	case worker.mayPoll && worker.lastWait < busyWaitLimit:
-		return pollDuration
-	default:
+	case min(worker.averageWait, worker.lastWait) >= busyWaitLimit || !worker.mayPoll():
 		return 0
+	case worker.averageWait < busyWaitLimit:
+		return longPollDuration
+	default:
+		return pollDuration
 	}
 }
 
