@@ -21,7 +21,7 @@ const (
 	initialRampBytes = 2 << 20
 	rampFactor       = 4
 	rampInterval     = 4 * time.Millisecond
-	// A replay pauses after replayPause without a use of its set, and ends after replayTimeout.
+	// A replay pauses after replayPause without a use of its set, and ends after replayTimeout without a use or a request in flight.
 	replayPause    = 3 * time.Second
 	replayTimeout  = 30 * time.Second
 	maxReplayCount = 8
@@ -75,8 +75,10 @@ type replay struct {
 	rewindCount int
 	// isLocated has, for each access, whether it was requested with the recorded slices before the inode had arrived.
 	isLocated []bool
-	// loadCount is the number of members in flight.
-	loadCount int
+	// loadCount is the number of members in flight, and rangeCount that of the requests for pages.
+	loadCount, rangeCount int
+	// inFlightAt is the latest round that has had one of those. An overloaded site can delay them, and so all uses, for a minute.
+	inFlightAt clock.Instant
 	// forgivenCount counts up to forgivenStallCount. inexact has the indices of up to maxInexactCount accesses.
 	forgivenCount int
 	inexact       []int
@@ -277,7 +279,12 @@ func (running *replay) rewindCursor(now clock.Instant) {
 
 func (plan *planner) planReplays() {
 	plan.isRamping = false
-	plan.replays = slices.DeleteFunc(plan.replays, func(running *replay) bool { return plan.now.Sub(running.lastUse) > replayTimeout })
+	plan.replays = slices.DeleteFunc(plan.replays, func(running *replay) bool {
+		if running.loadCount+running.rangeCount > 0 {
+			running.inFlightAt = plan.now
+		}
+		return plan.now.Sub(max(running.lastUse, running.inFlightAt)) > replayTimeout
+	})
 	for _, running := range slices.Backward(plan.replays) {
 		if plan.now.Sub(running.lastUse) < replayPause && !plan.isPaused() {
 			if running.follower != nil {
@@ -408,7 +415,11 @@ func (plan *planner) requestAccess(running *replay, index int, inode *pb.Inode, 
 		running.isInMount[index], running.mountBytes = true, running.mountBytes+getAccessCost(access)
 	}
 	if running.finishedAt[index] = 0; byteCount > 0 {
-		plan.loadRanges(added, byteCount, func(float64) { running.finishedAt[index] = plan.now })
+		running.rangeCount++
+		plan.loadRanges(added, byteCount, func(float64) {
+			running.rangeCount--
+			running.finishedAt[index] = plan.now
+		})
 	}
 	return true
 }

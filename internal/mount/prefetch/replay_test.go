@@ -223,3 +223,20 @@ func TestLostMemberOfTheOwnSiteRewindsNothing(t *testing.T) {
 		t.Errorf("the miss caused %d rewinds, expected 0", count)
 	}
 }
+
+func TestReplayOutlastsTheDelayOfItsRequests(t *testing.T) {
+	t.Parallel()
+	sim := newModel(newFileSystem())
+	sim.startWholeFileReplay(1)
+	delayed := sim.plan.planRequests(sim.now)
+	sim.runFor(2 * replayTimeout)
+	for _, next := range delayed {
+		sim.startRequest(next)
+	}
+	if sim.runFor(replayTimeout / 2); len(sim.plan.replays) != 1 {
+		t.Error("the replay has ended while its applications could only wait for its requests")
+	}
+	if sim.runFor(replayTimeout); len(sim.plan.replays) != 0 {
+		t.Error("the replay has not ended although its requests have, and nothing uses it")
+	}
+}
