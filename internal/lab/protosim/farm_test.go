@@ -88,6 +88,26 @@ func TestFarmPullsTheNewLogOfAWatchingOwnerButNotItsOldFiles(t *testing.T) {
 	})
 }
 
+func TestPermissionChecksInASharedDirectoryNeedNoRequestUntilAChmod(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 1, shardCount: 1})
+		directory := &changingDirectory{sim: sim}
+		walker, writers := sim.startMount(1, largeCacheBytes), []*mount{sim.startMount(1, largeCacheBytes), sim.startMount(1, largeCacheBytes)}
+		directory.id, _ = writers[0].createPopulated("renders")
+		var missCount uint64
+		for round := range 20 {
+			directory.writer = writers[round%2]
+			directory.addName()
+			missCount = directory.countWalkMisses(walker)
+		}
+		if missCount > 0 {
+			sim.reportViolation("%d of 3 permission checks after another mount's create took a request, expected none", missCount)
+		}
+		writers[0].runTask(func() { writers[0].setAttributes(directory.id, &pb.SetAttributes{Mode: new(uint32(0o700))}) })
+		directory.countWalkMisses(walker)
+	})
+}
+
 // The owner applies each change half a round trip before the changing site learns of it. Its mount reads the result in between.
 func TestWalkUnderAKeptLeaseIsLocalUnlessTheChangeAffectsIt(t *testing.T) {
 	for _, changesMode := range []bool{false, true} {

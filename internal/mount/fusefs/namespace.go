@@ -220,6 +220,7 @@ func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNod
 	}
 	if flags == 0 {
 		fs.beginUnlink(request, replaced)
+		ctx = volume.WithResolvedFiles(ctx, fs.cache.GetFragmentID(fs.cache.GetDentryNodeID(from)), replaced)
 	}
 	if err := fs.backend.Rename(fs.applyRequiredChild(ctx, request), request.getCaller(), source, target, flags); err != nil {
 		return err

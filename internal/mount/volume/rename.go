@@ -28,6 +28,12 @@ func (volume *Volume) changeNames(ctx context.Context, names []Name, change func
 		return err
 	}
 	defer unlock()
+	if guessed := volume.guessNames(ctx, names); guessed != nil {
+		err := change(guessed, false)
+		if err == nil || session.IsOutcomeUnknown(err) { // Any other error has had no effect, and may come from a wrong guess.
+			return err
+		}
+	}
 	for attempt := 0; ; attempt++ {
 		current := make([]nameState, len(names))
 		for index, name := range names {

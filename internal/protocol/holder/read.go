@@ -8,6 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -15,8 +16,10 @@ import (
 type fetchState struct {
 	// FetchTable has only remote directories as unleased. For a local one, a request costs more than the wait for another.
 	FetchTable
-	running     FetchIndex[fetchKey, *fetch]
-	lastListing listingRecord
+	// unleasedLocal has the local ones, such as a farm's output directory. A walk through one asks for the lease on its path.
+	unleasedLocal lease.UnleasedSet
+	running       FetchIndex[fetchKey, *fetch]
+	lastListing   listingRecord
 }
 
 type fetchKey struct {
@@ -205,6 +208,7 @@ func (shard *shard) buildReadLocked(id uint64, query Query) *pb.Read {
 	retained, _ := shard.cache.GetRetained(id)
 	if shard.fetches.lastListing.predictStats(read, id, query.Thread, retained, shard.env.Now()); fragment.IsDirectory(id) {
 		read.BringsNeighbors = retained == nil
+		read.LeasesPath = read.LeasesPath || read.IsWalk && shard.fetches.unleasedLocal.Contains(id, shard.env.Now())
 	} else {
 		read.Content, read.IsContentOptional = true, !query.Content
 	}
@@ -238,6 +242,8 @@ func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, curren
 	if current.grant = FindGrant(reply, id); current.grant != nil {
 		if current.grant.OwnerSite != shard.session.address.Site {
 			shard.fetches.Unleased.RecordGrant(current.grant, shard.env.Now())
+		} else {
+			shard.fetches.unleasedLocal.RecordGrant(current.grant, shard.env.Now())
 		}
 		if _, isAnswered := BuildView(current.grant, query); !isAnswered {
 			shard.cache.Complete(current.grant, &pb.Read{List: fragment.IsDirectory(id), Content: query.Content})
