@@ -41,7 +41,7 @@ func (w *writer) addToBacklogLocked(next frame) (isAdded bool) {
 		return false
 	}
 	followsMessage := next.kind == kindMessage && !next.isDeferred && waiting.messageBytes > 0
-	if !followsMessage && (!next.needsAdmission() || len(waiting.frames) == 0 && w.requestAdmissionLocked(next.length)) {
+	if !followsMessage && (!next.needsAdmission() || len(waiting.frames) == 0 && w.requestAdmissionLocked(&next)) {
 		return false
 	}
 	waiting.frames, waiting.messageBytes = append(waiting.frames, next), waiting.messageBytes+next.getQueuedBytes()
@@ -53,9 +53,12 @@ func (w *writer) addToBacklogLocked(next frame) (isAdded bool) {
 	return true
 }
 
-func (w *writer) requestAdmissionLocked(length int) (isAdmitted bool) {
-	waiting := &w.backlog
-	waiting.isWaiting = waiting.isWaiting || !waiting.gate.requestAdmission(w, w.conn.socket.writtenBytes.Load(), length)
+func (w *writer) requestAdmissionLocked(next *frame) (isAdmitted bool) {
+	waiting, weight := &w.backlog, 1
+	if next.kind == kindMessage {
+		weight = messageWeight
+	}
+	waiting.isWaiting = waiting.isWaiting || !waiting.gate.requestAdmission(w, w.conn.socket.writtenBytes.Load(), next.length, weight)
 	return !waiting.isWaiting
 }
 
@@ -63,7 +66,7 @@ func (w *writer) requestAdmissionLocked(length int) (isAdmitted bool) {
 // accepted the earlier ones, so a mount that does not read takes no further admission.
 func (w *writer) advanceBacklogLocked() {
 	waiting := &w.backlog
-	for len(waiting.frames) > 0 && (!waiting.frames[0].needsAdmission() || w.requestAdmissionLocked(waiting.frames[0].length)) {
+	for len(waiting.frames) > 0 && (!waiting.frames[0].needsAdmission() || w.requestAdmissionLocked(&waiting.frames[0])) {
 		w.queueFrameLocked(waiting.takeFrame(0))
 	}
 }

@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// targetQueueDelay is for how long the bytes in flight may occupy the node's link, at the rate of their acknowledgements.
+	// The limit is what is acknowledged in a flight time. That grows from targetQueueDelay to maxFlightTime while the fastest connection
+	// waits for less than targetQueueDelay. The other connections then wait for their mounts, and not in the queue of the node's link.
 	targetQueueDelay = 30 * time.Millisecond
-	// rateInterval is the time over which that rate is measured.
+	maxFlightTime    = 5 * targetQueueDelay
+	// rateInterval is the time over which both are measured.
 	rateInterval   = 50 * time.Millisecond
 	minFlightLimit = 2 << 20
 	maxFlightLimit = 64 << 20
@@ -30,9 +32,11 @@ const (
 	stalledPollInterval = 20 * time.Millisecond
 	maxStallDuration    = 2 * time.Second
 	// A full gate reads the acknowledgements every pollDelayPerFlow times its connections in flight, within these bounds.
-	pollDelayPerFlow = 10 * time.Microsecond
+	pollDelayPerFlow = 25 * time.Microsecond
 	minPollDelay     = 200 * time.Microsecond
-	maxPollDelay     = 4 * time.Millisecond
+	maxPollDelay     = 8 * time.Millisecond
+	// messageWeight is the share of a connection that sends metadata, relative to one that sends file data. A mount needs that first.
+	messageWeight = 8
 )
 
 // gatedSender is the sending half of a connection.
@@ -49,7 +53,7 @@ type flow struct {
 	startOffset, endOffset int64
 	// progressTime is that of its latest acknowledgement, or of the admission with which it began to count.
 	admissionTime, progressTime, sampleTime clock.Instant
-	isStalled                               bool
+	isStalled, hasProgressed                bool
 }
 
 // sendGate bounds the bytes that a node has in flight to all mounts together. TCP keeps several segments in flight on each
@@ -58,7 +62,7 @@ type flow struct {
 //
 // Invariants:
 //   - It never blocks a caller, and never drops a frame.
-//   - Waiting connections get equal shares of the bytes, so a short frame passes long ones, and each is admitted in a bounded time.
+//   - Waiting connections share the bytes by their weights, so a short frame passes long ones, and each is admitted in a bounded time.
 //   - Connections that make no progress delay an admission by at most probeInterval.
 type sendGate struct {
 	getTime func() clock.Instant
@@ -72,18 +76,23 @@ type sendGate struct {
 	// flightBytes is the sum of getChargeLocked over flows.
 	flightBytes, limit int64
 	waiters            waiterHeap
+	totalWeight        int
 	isPolling          bool
-	// virtualTime is the number of bytes that a connection would have got if it had always been waiting.
+	// virtualTime is the number of bytes that a connection of weight 1 would have got if it had always been waiting.
 	virtualTime float64
 	// deliveredTime is the latest admission whose bytes are all acknowledged. The others are the latest of any flow.
 	deliveredTime, admissionTime, progressTime clock.Instant
 	// intervalBytes have been acknowledged since intervalStart.
 	intervalBytes int64
 	intervalStart clock.Instant
+	// queueDelay is the shortest wait of a flow for its first acknowledgement since then, up to maxFlightTime.
+	queueDelay, flightTime time.Duration
+	// pollTime is that of the previous poll, or the start of the polling.
+	pollTime clock.Instant
 }
 
 func newSendGate(getTime func() clock.Instant, startPolling func()) *sendGate {
-	return &sendGate{getTime: getTime, startPolling: startPolling, flows: map[gatedSender]*flow{}, limit: minFlightLimit}
+	return &sendGate{getTime: getTime, startPolling: startPolling, flows: map[gatedSender]*flow{}, limit: minFlightLimit, flightTime: targetQueueDelay}
 }
 
 func (gate *sendGate) getChargeLocked(current *flow) int64 {
@@ -94,17 +103,18 @@ func (gate *sendGate) getChargeLocked(current *flow) int64 {
 }
 
 // requestAdmission reports whether sender may send length bytes now, after the streamOffset that it has written.
-// Otherwise it gets one call of acceptAdmission, and must not ask again before that.
-func (gate *sendGate) requestAdmission(sender gatedSender, streamOffset int64, length int) (isAdmitted bool) {
+// Otherwise it gets one call of acceptAdmission, and must not ask again before that. weight is its share among the waiters.
+func (gate *sendGate) requestAdmission(sender gatedSender, streamOffset int64, length, weight int) (isAdmitted bool) {
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
 	if len(gate.waiters) == 0 && gate.flightBytes < gate.limit {
 		gate.addBytesLocked(sender, streamOffset, length)
 		return true
 	}
-	heap.Push(&gate.waiters, waiter{sender, length, gate.virtualTime + float64(length)})
+	heap.Push(&gate.waiters, waiter{sender, length, weight, gate.virtualTime + float64(length)/float64(weight)})
+	gate.totalWeight += weight
 	if !gate.isPolling {
-		gate.isPolling = true
+		gate.isPolling, gate.pollTime = true, gate.getTime()
 		gate.startPolling()
 	}
 	return false
@@ -142,8 +152,9 @@ func (gate *sendGate) runPoll() (delay time.Duration, hasWaiters bool) {
 			gate.isPolling = len(gate.waiters) > 0
 			return min(max(time.Duration(sampleCount)*pollDelayPerFlow, minPollDelay), maxPollDelay), gate.isPolling
 		}
-		gate.virtualTime += float64(gate.waiters[0].length) / float64(len(gate.waiters))
 		next := heap.Pop(&gate.waiters).(waiter)
+		gate.virtualTime += float64(next.length) / float64(gate.totalWeight)
+		gate.totalWeight -= next.weight
 		gate.mutex.Unlock()
 		next.sender.acceptAdmission()
 	}
@@ -181,6 +192,9 @@ func (gate *sendGate) updateFlows() (sampleCount int) {
 	for _, sample := range samples {
 		current := gate.flows[sample.sender]
 		if offset := min(sample.offset, current.endOffset); offset > current.startOffset {
+			if !current.hasProgressed { // Only the time until the previous poll is known to be no delay of this goroutine.
+				gate.queueDelay, current.hasProgressed = min(gate.queueDelay, max(gate.pollTime.Sub(current.progressTime), 0)), true
+			}
 			gate.intervalBytes += offset - current.startOffset
 			current.startOffset, current.progressTime, current.isStalled, gate.progressTime = offset, now, false, now
 		}
@@ -193,7 +207,7 @@ func (gate *sendGate) updateFlows() (sampleCount int) {
 		}
 	}
 	gate.updateLimitLocked(now)
-	gate.flightBytes = 0
+	gate.flightBytes, gate.pollTime = 0, now
 	areAllStalled := now.Sub(gate.progressTime) >= probeInterval
 	for _, current := range gate.flows {
 		current.isStalled = current.isStalled || areAllStalled || gate.deliveredTime.Sub(current.progressTime) > reorderWindow
@@ -208,14 +222,16 @@ func (gate *sendGate) updateLimitLocked(now clock.Instant) {
 	if elapsed < rateInterval {
 		return
 	}
-	measured := int64(float64(gate.intervalBytes) * float64(targetQueueDelay) / float64(elapsed))
+	gate.flightTime = min(max(gate.flightTime+(targetQueueDelay-gate.queueDelay)/2, targetQueueDelay), maxFlightTime)
+	// The bytes must also last until the next poll, which is late in a process that is short of CPU.
+	measured := int64(float64(gate.intervalBytes) * float64(gate.flightTime+now.Sub(gate.pollTime)) / float64(elapsed))
 	gate.limit = min(max(measured, gate.limit>>(elapsed/rateInterval), minFlightLimit), maxFlightLimit)
-	gate.intervalBytes, gate.intervalStart = 0, now
+	gate.intervalBytes, gate.intervalStart, gate.queueDelay = 0, now, maxFlightTime
 }
 
 type waiter struct {
-	sender gatedSender
-	length int
+	sender         gatedSender
+	length, weight int
 	// finishTime is the sendGate.virtualTime at which its share covers length.
 	finishTime float64
 }

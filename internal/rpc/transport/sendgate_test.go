@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -24,6 +26,8 @@ type linkModel struct {
 	idleTime      clock.Instant
 	segments      []modelSegmentState
 	maxQueueDelay time.Duration
+	// pollLateness delays each poll.
+	pollLateness time.Duration
 }
 
 type modelSegmentState struct {
@@ -38,7 +42,9 @@ type modelSender struct {
 	replyCount, replyLength         int
 	isStalled                       bool
 	writtenBytes, acknowledgedBytes int64
-	lastAckTime                     clock.Instant
+	// ackDelay is added by a mount that is short of CPU.
+	ackDelay    time.Duration
+	lastAckTime clock.Instant
 }
 
 func newLinkModel(bytesPerSecond float64, roundTripTime time.Duration) *linkModel {
@@ -54,7 +60,7 @@ func (link *linkModel) startSender(replyCount, replyLength int, isStalled bool) 
 }
 
 func (sender *modelSender) sendReplies() {
-	for sender.replyCount > 0 && sender.link.gate.requestAdmission(sender, sender.writtenBytes, sender.replyLength) {
+	for sender.replyCount > 0 && sender.link.gate.requestAdmission(sender, sender.writtenBytes, sender.replyLength, 1) {
 		sender.transmitReply()
 	}
 }
@@ -65,7 +71,9 @@ func (sender *modelSender) transmitReply() {
 	for rest := sender.replyLength; rest > 0 && !sender.isStalled; rest -= modelSegment {
 		length := min(rest, modelSegment)
 		link.idleTime = max(link.idleTime, link.now).Add(time.Duration(float64(length) / link.bytesPerSecond * float64(time.Second)))
-		link.segments = append(link.segments, modelSegmentState{sender, length, link.idleTime.Add(link.roundTripTime)})
+		segment := modelSegmentState{sender, length, link.idleTime.Add(link.roundTripTime + sender.ackDelay)}
+		index := sort.Search(len(link.segments), func(index int) bool { return link.segments[index].ackTime > segment.ackTime })
+		link.segments = slices.Insert(link.segments, index, segment)
 	}
 	link.maxQueueDelay = max(link.maxQueueDelay, link.idleTime.Sub(link.now))
 }
@@ -90,7 +98,7 @@ func (link *linkModel) runFor(duration time.Duration) (elapsed time.Duration) {
 		}
 		if link.isPolling && link.now >= link.pollTime {
 			delay, hasWaiters := link.gate.runPoll()
-			link.isPolling, link.pollTime = hasWaiters, link.now.Add(delay)
+			link.isPolling, link.pollTime = hasWaiters, link.now.Add(delay+link.pollLateness)
 		}
 	}
 	return elapsed
@@ -129,6 +137,24 @@ func TestSendGateFillsTheLinkWithAShortQueue(t *testing.T) {
 				t.Errorf("a heartbeat would have waited %v in the link's queue, expected at most %v", link.maxQueueDelay, test.maxQueueDelay)
 			}
 		})
+	}
+}
+
+func TestSendGateFillsTheLinkOfBusyMachines(t *testing.T) {
+	const senderCount, replyCount, replyLength, bytesPerSecond = 1000, 16, 128 << 10, 500e6
+	for name, test := range map[string]struct{ pollLateness, maxAckDelay time.Duration }{
+		"node": {pollLateness: 60 * time.Millisecond}, "mounts": {maxAckDelay: 100 * time.Millisecond},
+	} {
+		link := newLinkModel(bytesPerSecond, 25*time.Millisecond)
+		link.pollLateness = test.pollLateness
+		for index := range senderCount {
+			sender := &modelSender{link: link, replyCount: replyCount, replyLength: replyLength, ackDelay: test.maxAckDelay * time.Duration(index*37%100) / 100}
+			sender.sendReplies()
+		}
+		linkTime := time.Duration(senderCount * replyCount * replyLength / bytesPerSecond * float64(time.Second))
+		if elapsed := link.runFor(time.Minute); elapsed > linkTime*3/2 || link.maxQueueDelay > maxFlightTime {
+			t.Errorf("busy %s: the replies took %v with a queue of up to %v, expected at most 1.5 times the link's %v, and %v", name, elapsed, link.maxQueueDelay, linkTime, maxFlightTime)
+		}
 	}
 }
 
