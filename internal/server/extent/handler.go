@@ -107,12 +107,18 @@ func (service *Service) handleRead(ctx context.Context, read *pb.ExtentRead) (ex
 	if read.GetIsRedirected() && !read.IsHedge && read.Excerpt == nil {
 		return service.readRedirected(ctx, read)
 	}
-	var wanBytes atomic.Int64
-	result, err := respondWithBlocks(read, func(run block.Run) error { return service.readAnyCopy(ctx, read, run, &wanBytes) })
-	if err == nil {
-		result.WanBytes = wanBytes.Load()
+	response, isShared, err := service.sharedReads.shareRead(ctx, read, func() (extentrpc.Response, error) {
+		var wanBytes atomic.Int64
+		result, err := respondWithBlocks(read, func(run block.Run) error { return service.readAnyCopy(ctx, read, run, &wanBytes) })
+		if err == nil {
+			result.WanBytes = wanBytes.Load()
+		}
+		return result, err
+	})
+	if isShared {
+		service.counters.cacheHitBytes.Add(int64(len(response.Data)))
 	}
-	return result, err
+	return response, err
 }
 
 func (service *Service) countDemand(class pb.Class) {

@@ -99,16 +99,17 @@ var (
 
 // Service is the extent server of one node. It is safe for concurrent use.
 type Service struct {
-	config   ServiceConfig
-	store    *store.Store
-	cache    *cache.Cache
-	space    *spaceManager
-	client   *extentclient.Client
-	fetcher  *fetcher
-	popular  *popularBlocks
-	hints    hintQueues
-	lag      lagTracker
-	counters counters
+	config      ServiceConfig
+	store       *store.Store
+	cache       *cache.Cache
+	space       *spaceManager
+	client      *extentclient.Client
+	fetcher     *fetcher
+	popular     *popularBlocks
+	sharedReads sharedReads
+	hints       hintQueues
+	lag         lagTracker
+	counters    counters
 	// polls is used only by pollSiblings.
 	polls map[uint32]*siblingPoll
 	// nextSpaceSweep is the clock.Instant from which a lack of space starts another sweep.

@@ -56,7 +56,7 @@ func CompressBlocks(plain Response) Response {
 		return plain
 	}
 	plain.ReleaseBuffer()
-	return Response{&pb.ExtentResponse{Checksums: plain.Checksums, Data: data, IsCompressed: true}, buffer}
+	return Response{ExtentResponse: &pb.ExtentResponse{Checksums: plain.Checksums, Data: data, IsCompressed: true}, Buffer: buffer}
 }
 
 // decompressBlocks is the inverse of CompressBlocks, and verifies the blocks. read is nil for a request of another kind.

@@ -47,10 +47,18 @@ func EncodeMessage(message interface{ MarshalVT() ([]byte, error) }, data []byte
 type Response struct {
 	*pb.ExtentResponse
 	Buffer []byte
+	// Release, if not nil, is called instead of recycling Buffer. ReleaseBuffer must then be called exactly once.
+	Release func()
 }
 
 // ReleaseBuffer invalidates Data. Calling it is optional.
-func (received Response) ReleaseBuffer() { transport.PutBuffer(received.Buffer) }
+func (received Response) ReleaseBuffer() {
+	if received.Release != nil {
+		received.Release()
+	} else {
+		transport.PutBuffer(received.Buffer)
+	}
+}
 
 // GetRun returns the blocks of a read that starts at block index first.
 func (received Response) GetRun(first uint32) block.Run {
@@ -59,7 +67,7 @@ func (received Response) GetRun(first uint32) block.Run {
 
 // DecodeResponse returns the response to request that is in buffer, or its error. Blocks are verified.
 func DecodeResponse(request *pb.ExtentRequest, buffer []byte) (Response, error) {
-	received := Response{&pb.ExtentResponse{}, buffer}
+	received := Response{ExtentResponse: &pb.ExtentResponse{}, Buffer: buffer}
 	if err := received.UnmarshalVTUnsafe(buffer); err != nil {
 		return Response{}, NewUnavailableError(fmt.Errorf("decode response: %w", err))
 	}
