@@ -26,7 +26,19 @@ offset 0, so the end of the source is left to the kernel too. The truncation pre
 its reply, and an extension afterwards.
 
 The kernel ignores lookups during that truncation, and a short `READ` of one of its pages needs a lookup. Beside readers that mapped the file's end, the two waited for each other
-for 2 s, and the `READ` failed. So a call that sets the flag is not served while the mount has pages of the target. The first `READ` of a file can still meet such a call.
+for 2 s, and the `READ` failed. So a call that sets the flag is not served while the mount has pages of the target.
+
+The first `READ` of a file could still meet such a call (bug 451). It also needs another mount's change during the call, since only the marker makes a short `READ` need a lookup:
+1,004 and 1,380 races without one had no stall, and 3 of 329 with one took 3 s. Two changes follow.
+
+| Change | Result in `TestHeavyFirstPageReadDoesNotDeadlockWithACopy` |
+|---|---|
+| None | `sendfile` gives `EIO` after 2 s. |
+| Fail the `READ` as soon as its lookup is ignored while the copying thread sleeps. The kernel repeats a read-ahead. | No timeout, but still `EINTR` in both runs. The repeated `READ` of the last page can win that page's lock against the copy, and the kernel does not repeat it again. 851 races of a Python script had shown no such error, so this first seemed enough. |
+| Also leave the copy to the kernel while another descriptor of the mount can read the target | No error. Such a copy shares no extents. |
+
+The caller's own descriptor cannot count, or no target with `O_RDWR` would share extents. A read through it, or through one that is opened during the call, relies on the first change.
+Beside another mount's change, a page read still waits up to 1 s for the kernel's attribute timeout, and a copy waits for that page.
 
 A copy that was shortened to a page boundary of the target could end inside a page of the source. The caller's next call then read the rest of that page later, and the history check found it torn.
 Such a call is left to the kernel.

@@ -117,6 +117,9 @@ func (fs *fileSystem) copyRange(request request) error {
 	if err != nil {
 		return err
 	}
+	if !exceedsSource && fs.hasOtherReaders(input) {
+		return volume.ErrCannotShare
+	}
 	if exceedsSource {
 		copied.MaxTargetSize = input.OffOut &^ pageMask
 	}
@@ -133,6 +136,22 @@ func (fs *fileSystem) copyRange(request request) error {
 		copied.Shorten(copied.Length &^ pageMask)
 	}
 	return volume.ErrCannotShare
+}
+
+// hasOtherReaders reports whether a READ through a handle that is no argument of the copy can deadlock with it.
+func (fs *fileSystem) hasOtherReaders(input *fuse.CopyFileRangeIn) bool {
+	var ownCount int
+	if fs.files.getState(input.FhOut).kind.MayStore {
+		ownCount++
+	}
+	if input.NodeId == input.NodeIdOut && input.FhIn != input.FhOut {
+		ownCount++
+	}
+	if fs.cache.CountExposedReaders(input.NodeIdOut, input.OffOut+input.Len) <= ownCount {
+		return false
+	}
+	fs.device.WaitForReleases(input.NodeIdOut) // The kernel does not wait for the RELEASE of a closed descriptor.
+	return fs.cache.CountExposedReaders(input.NodeIdOut, input.OffOut+input.Len) > ownCount
 }
 
 // createUnnamedFile serves O_TMPFILE. The kernel has no dentry for the file that a path could reach.

@@ -127,6 +127,9 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 	if err == nil && isShort {
 		err = cache.lowerSize(ctx, &attributes, receivedAt, uncover)
 	}
+	if errors.Is(err, errLookupIgnored) && cache.isBlockingRangeChange(file, current.byteRange, uncover) {
+		err = errRangeChangeBlocked
+	}
 	if err == nil && isShort {
 		cache.waitWhile(file, fillOrderTimeout, func(pages *pageState) bool { return pages.wakeFills(current.end) })
 	}

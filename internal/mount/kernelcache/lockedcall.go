@@ -70,6 +70,10 @@ func (cache *Cache) endCalls(file uint64, isEarlier func(*LockedCall) bool) {
 				size.imposed = nil
 			}
 		}
+		if write := size.rangeExtension; write != nil && isEarlier(write.Call) {
+			write.Call.hasEnded.Store(true)
+			size.rangeExtension = nil
+		}
 		for _, imposed := range size.outdated {
 			if isEarlier(imposed.call) {
 				imposed.call.hasEnded.Store(true)

@@ -26,6 +26,8 @@ const (
 	truncatingLookupTimeout = ReplyMargin
 )
 
+var errLookupIgnored = fmt.Errorf("the kernel has ignored a lookup: %w", errNotCovered)
+
 // sizeLookup is a call of Backend.LookUpFile that was answered with size.
 type sizeLookup struct{ size uint64 }
 
@@ -74,7 +76,7 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 	})
 	switch {
 	case actions.Has(coherence.RepeatLookup):
-		return errNotCovered
+		return errLookupIgnored
 	case actions.Has(coherence.FailRequest):
 		return fmt.Errorf("the kernel has ignored the size of file %s for %v: %w", fragment.Format(file), coherence.MismatchTimeout, syscall.EIO)
 	}

@@ -49,6 +49,8 @@ type sizeState struct {
 	// imposed is nil unless its call may be in progress. It moves to outdated when the file may get another size (lockedcall.go).
 	imposed  *imposedSize
 	outdated []*imposedSize
+	// rangeExtension is the latest range change that may have raised the size, or nil (rangechange.go).
+	rangeExtension *Write
 	// replied has the sizes that threads without the inode's lock may be storing (repliedsize.go).
 	replied   []*repliedSize
 	markTimer *time.Timer
