@@ -34,6 +34,21 @@ now also counts, on its monotonic clock, how long it has seen an entry.
 journal that rolls back a later commit. A gap in time fails when a failover stalls the removal. The process that removed the top directory is exact for `rm -r`,
 `find -delete` and `shutil.rmtree`. `--since` covers the rest.
 
+An independent tester (a model) showed that this is not enough. With `--since`, or if the database's own process removes the tree, the journal came back and rolled back the last commit.
+The unlink of a journal is that commit, and looks like any other.
+
+| Option | Why not |
+|---|---|
+| Leave out `-journal` and `-wal` | It serves one application, and loses a journal that was hot when the tree was removed. |
+| Leave out what its creator has removed | That process can have created the whole tree. |
+| Leave out a file if an older sibling was modified after it | That is true of most files. |
+| Take only what followed the remover's listing | The shell lists for `rm -r dir/*`, and a listing can come from the kernel's cache. |
+| **Leave out what was modified and removed under one exclusive lock on a sibling** | Chosen. The mount knows both, and the entry names the locked file. If that was removed under its lock too, the process has removed a tree with its lock file, and all comes back. |
+
+It misses a transaction during which the mount's process is replaced, and protocols without a lock, such as git's `index.lock`. The others were ruled out on paper.
+
+`roamfs restore` marks its working directory with an extended attribute, which keeps it out of a restored tree. The name alone would also leave out a user's directory.
+
 ## Listing
 
 An entry is in the shard of its file, which need not be that of its directory, so any shard of any site may have one. Sending the tree's directory IDs to all
@@ -61,6 +76,8 @@ The first version discarded on each node that could not store a put. It failed i
 A review found a third fault with small files, whose entries are rows in the shards' databases. A discard of at most 1,024 entries per shard every 10 s can be slower than
 the writers, and the rows take seconds to leave the disk. The discard in advance now runs each second until it has covered the lack, and counts what it has
 discarded as free for 10 s. A shard without space waits for up to 30 s before `ENOSPC`. 1.2 GB of versions of 60 KiB then passed through disks of 600 MiB without an error, and 2,600 of them remained.
+That does not hold on three cores that other work shares: `TestHeavyTrashOfSmallFilesYieldsItsSpace` gave `ENOSPC` in 2 of 2 runs before the change of inline content below, and in 1 of 1 after it.
+In the last, the nodes discarded 25 MB every 10 s, and their disks stayed full for 30 s.
 
 ## Cost
 
@@ -75,6 +92,43 @@ Saves per second, without a trash and with one. Each figure is the median of sev
 | Truncation, 60,000 bytes | 16 | 400 | 351 | -12% |
 | Rename, 1 MiB | 4 | 148 | 126 | -15% |
 
-The last three miss the target of 10%. An entry copies inline content to a new row, which probably explains those of 60,000 bytes. No profile has confirmed that.
+The last three missed the target of 10%, because an entry copied inline content to a new row.
+
+### Inline content without a copy
+
+| Option | Result |
+|---|---|
+| Copy at the purge instead of the removal | The same bytes, some seconds later. Not built. |
+| Keep the orphan for as long as its entry | Each scan for orphans would pass a day's files, and a stale descriptor would keep working. Not built. |
+| A table of inline content with a key for each version | It would also serve truncations, but changes the rows of each handoff and needs a migration. Not built. |
+| **The entry uses the file's content row, which the purge leaves** | Chosen. One row per file names the entry. A write through an open descriptor, or a handoff of the orphan, first gives the entry a copy. |
+
+A flag in the command selects this, because one replica may have applied an older log entry before an upgrade and another after it. The table of fragments now has content without
+an inode, so the pages of `fsck` and of a site's removal end after a bounded scan, and not only after a number of inodes.
+
+These are the times with a trash divided by those without, from `roamfs bench regression --program ./roamfs overwrites --scale 12 --features trash` on 32 idle cores. The two commits ran
+alternately, three times each. Each figure is the median and the range of nine rounds before, and of five after. The cases have 1, 16, 16 and 4 writers.
+
+| Case | With the copy | Without it |
+|---|---|---|
+| `rename-4k-serial` | 1.03 (0.92-1.18) | 0.98 (0.89-1.27) |
+| `rename-4k` | 0.99 (0.86-1.17) | 0.99 (0.94-1.09) |
+| `rename-60k` | 1.23 (0.61-1.51) | 1.03 (0.97-1.28) |
+| `rename-1m` | 0.99 (0.43-1.51) | 0.94 (0.51-1.09) |
+| `unlink-4k-serial` | 1.07 (0.89-1.28) | 0.97 (0.89-1.06) |
+| `unlink-4k` | 1.05 (0.91-1.25) | 1.11 (0.98-1.16) |
+| `unlink-60k` | 1.38 (1.21-2.81) | 1.08 (0.85-1.15) |
+| `unlink-1m` | 1.20 (0.93-2.93) | 0.98 (0.41-1.07) |
+| `truncation-4k-serial` | 1.02 (0.93-1.41) | 0.90 (0.69-0.97) |
+| `truncation-4k` | 1.03 (0.94-1.21) | 0.96 (0.90-1.07) |
+| `truncation-60k` | 1.34 (1.19-2.33) | 1.22 (1.16-1.30) |
+| `truncation-1m` | 1.29 (0.92-2.13) | 0.96 (0.81-1.65) |
+
+A truncation still copies, since the new content takes the same key, so one of 60,000 bytes still misses the target. That needs the third option.
+The change touches no file of 1 MiB. Those cases follow the ones of 60,000 bytes, so the copy's compactions probably slowed them; no profile has confirmed that.
+
+The simulation's new workload writes and moves removed files. Its seed 31 also found that a write to a file which had left during the write's wait stopped the node, in the check of its quota.
+
+### Listing
 
 On the same cores, in single runs, `trash list` of a tree of 20,000 files took 0.23 s with one entry and 0.72 s with 20,230. From a site 150 ms away it took 1.22 s and 1.57 s.

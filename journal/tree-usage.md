@@ -57,6 +57,17 @@ An independent tester (a model) found that with the defaults of `init`; the test
 
 The calls are as many as before, at about 90 µs each. Sending one message per pair of nodes would remove most, but a shard's leader does not know which shards share a node. That was not built.
 
+A second such tester found three more.
+
+| Fault | Fix |
+|---|---|
+| Samba overwrites by `open` and `ftruncate`, which still emptied the file. | Each truncation to 0 bytes is refused. The price is that `ftruncate` to 0 frees no space at the limit, and by reading, that SQLite's `journal_mode = TRUNCATE` cannot commit there. |
+| The lowest totals made a reached limit lapse for 2.7 s after each move: the decrease counted at once, and the increase a window later. | A reached limit stays reached until the sum has been below it for a window, and the sites tell each other of it. Saves are refused only while the present sum reaches it, so a removal still helps at once. Of four moves at 150 ms, three had no lapse and one had 0.8 s, in which the files count at neither site. |
+| A removed site's last totals and its share counted until a failover. | Each poll forgets them. |
+
+A later `fsync` repeated `EDQUOT`. Linux reports a write-back error to the first `fsync` of any descriptor, and then only to descriptors that were open at that time. So the repetition after a
+failed `close` is right ([760](bugs/760-fsync-of-second-descriptor.md)). It was wrong after a failed `fsync`, whose bytes the close then discarded as a new loss, and after a write that had itself returned the error. Neither records an unreported loss now.
+
 ## Costs
 - By calculation, about 300 bytes of a leader's memory for each directory, and 60 of a follower's.
 - A new leader exchanges a report with each shard of its site. A query asks each shard for its age.
