@@ -1,6 +1,7 @@
 package protosim
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"syscall"
@@ -105,6 +106,21 @@ func TestPermissionChecksInASharedDirectoryNeedNoRequestUntilAChmod(t *testing.T
 		}
 		writers[0].runTask(func() { writers[0].setAttributes(directory.id, &pb.SetAttributes{Mode: new(uint32(0o700))}) })
 		directory.countWalkMisses(walker)
+	})
+}
+
+func TestPrefetchBetweenTwoCreatesCostsNoRecall(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		first, second := fixture.far, fixture.startMount(2, largeCacheBytes)
+		first.runTask(func() { first.readFragment(fixture.directory, query{list: true}) })
+		second.runTask(func() { second.readFragment(fixture.files[1], query{}) })
+		first.startTask(func() { first.writeFrame(fixture.directory, "frame1") })
+		fixture.runFor(longOneWayDelay / 4)
+		second.startTask(func() {
+			_, _ = second.session.Load(context.Background(), &pb.Load{Fragments: []uint64{fixture.directory}}, pb.Class_CLASS_PREFETCH)
+		})
+		fixture.runFor(longOneWayDelay / 4)
+		second.checkDuration("the second frame", longRoundTrip*3/2, func() { second.writeFrame(fixture.directory, "frame2") })
 	})
 }
 

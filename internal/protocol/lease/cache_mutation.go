@@ -39,6 +39,12 @@ func (cache *Cache) BeginMutation(mutation *pb.Mutation, now clock.Instant) []*p
 	return kept
 }
 
+// IsKept reports whether an unresolved mutation of the holder keeps its lease on id.
+func (cache *Cache) IsKept(id uint64) bool {
+	cached := cache.objects[id]
+	return cached != nil && cached.mutationCount > 0 && cached.isLeased()
+}
+
 // EndMutation resolves a mutation whose kept field came from BeginMutation. reply is nil if the
 // outcome is unknown. Call it before Accept. It applies the patches, clears the serial of each patch
 // that it rejects, and ends the kept leases that have none.

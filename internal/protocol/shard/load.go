@@ -29,6 +29,7 @@ func (proxy *siteCache) splitMissing(load *pb.Load) (running []*remoteLoad, miss
 	for _, id := range load.GetFragments() {
 		switch covering := proxy.loads[id]; {
 		case !proxy.isValidID(id) || proxy.isLoaded(id, load):
+		case proxy.cache.IsKept(id): // A new grant would replace that lease, and the site's next mutation would have to recall it.
 		case !covering.covers(load):
 			missing = append(missing, id)
 		case !slices.Contains(running, covering):
