@@ -113,6 +113,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [`df` counts inodes and small files](statfs.md)
 - [A stopped mount stays, and fails each call](stopped-mount.md)
 - [Taking over work trees](takeover.md)
+- [A farm's output directory](farm-directory.md)
 - [Following the paths in text files](text-references.md)
 - [Transport: framed TLS instead of gRPC](transport.md)
 - [The trash](trash.md)

@@ -210,3 +210,24 @@ The commits of the files alone use up 1.8 times the disk's time, so **the target
 | Files of `/proc` are opened without the runtime's poller, and read in one call | Credentials were 12% of the mount's CPU time. The gain was not measured. | yes |
 | `mkdir` brings the new directory's write lease | One of a directory's seven commits, or 4% of the time above. Each `mkdir` of a mount that then dies would block its directory for 3 s. | not built |
 | Buffer the attributes and renames of closed files under the directory's lease | `rsync` would need one commit for each file, but a call would return before its change is durable. | not built |
+
+### Why `rsync` has 20x
+Half of its distance from `tar x` is the denominator. The same copy to the disk took 0.95 s before `tar x` and 0.46 s before `rsync`; against the former, `rsync` has 10x. The rest is its calls.
+A log of each FUSE request and each request at a shard, for 810 files in 310 directories, on tmpfs and 4 busy cores:
+
+| | `tar x` | `cp -a` | `rsync -a` | `rsync -a` now |
+|---|---|---|---|---|
+| FUSE requests, about | 15,200 | 14,500 | 26,300 | not counted |
+| Serial log entries of files: creates and contents | 810 | 810 | 1,324 | 810 |
+| Their attributes and renames | 0 | 0 | 2,944 | 2,430 |
+| Of directories: `mkdir`, write lease, attributes | 598, 284, 932 | 605, 284, 1,243 | 602, 143, 916 | 602, 284, 916 |
+| Serial log entries for each `fsync` of the disk's copy | 2.3 | 2.6 | 5.3 | 4.5 |
+
+An entry took 0.3 to 0.6 ms at the shard and 0.6 to 1.0 ms at the caller, without any disk. No request crossed the WAN or waited for a recall.
+So even commits that cost no more than one `fsync` would **miss** the target of 2x with all three programs: without the write leases they would have 2.1, 2.4 and 4.2.
+
+| Change | Effect | Kept |
+|---|---|---|
+| The first create in a directory takes its write lease for a minute after the mount's `mkdir`, instead of a second. `rsync` makes directories far ahead, so 514 of its files had an unbuffered create and `fchmod`. | 15% fewer serial entries for `rsync` | yes |
+| A lease answers `cp`'s removal of a default ACL that does not exist | 311 entries, or 11% of `cp`'s. No lease covers the freeze of a tree, so the call would succeed in a replaced tree, where it must give `EROFS`. | no |
+| A `chown` or `chmod` that changes nothing needs no entry | Not built. Each must still advance the change time. | no |

@@ -68,7 +68,7 @@ Seconds on three cores of a shared machine at a load average of about 50, one to
 The first guess was that the WAN was the limit. After 1 and 2, `strace` showed three calls above 50 ms, and 14,000 of about 1.5 ms. The remote time now equals the local one, and 1 MiB crosses the link instead of 23.
 
 What remains is five FUSE requests per file, because a changing directory's attributes and names have no timeout in the kernel, and a read of the caller's stack for each permission check.
-Yielding the core before that read, instead of sleeping, gave 7.0 to 9.6 s and was dropped. A mount's path lease on every changing directory would help other walks too. It was not
+Yielding the core before that read, instead of sleeping, gave 7.0 to 9.6 s and was dropped. A mount's path lease on every changing directory would help other walks too; [local ones](farm-directory.md#requests-for-one-frame) now get one. For remote ones it was not
 tried, because each `chmod`, rename or removal of a directory would have more holders to recall.
 
 ## A farm beside a repeated listing

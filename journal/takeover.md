@@ -56,6 +56,14 @@ site pin the file's new path. A rename within a directory needs no new pin, and 
 Leaving the new file at the owner would also cost three round trips for a plain save, but five for one with `fchmod` and `chmod`, as USD makes.
 Dominance had the same flaw more slowly: two saves 5 s apart were a demand of 5 s, and moved the whole directory. It now needs work in six reports.
 
+scenebench's first save takes 0.65 s, or four round trips, and **misses** the target. A log of all requests shows a fourth that `bench takeover` lacks: the create must recall the directory from London, where the publisher's
+mount has leased it without using it. The others are the create, the rename, and the rename's `Prepare` at the file's new site. Linearizability needs the recall, so only the `Prepare` could go. Neither way was built:
+
+| Option | What stands in the way |
+|---|---|
+| The file's owner coordinates the rename | Outcomes, kept leases and the turns on a name all belong to the directory's owner. The mount would lose its lease on the directory, and OpenUSD's next `stat` would cost the round trip again. |
+| The proxy prepares the file, and sends that vote with the rename | It needs a transaction ID that the coordinator has reserved. A rename just before a cut is noticed would then block a local file for the whole cut. |
+
 ## Farms
 A script had 48 processes on two mounts write four frames and two log lines each, nearly in step, while the first site ran `tail -f` and `ls -l`. A log of the owners' mutations showed the directory at
 the farm 0.3 to 0.4 s after the first create. The shared log no longer came with it, so its first appends crossed the WAN. A directory that two mounts of a site write therefore brings its small files.
@@ -68,7 +76,7 @@ and a listing's pause holds all writers for 250 ms. A directory that was made at
 
 scenebench's `farm` at scale 0.1 then still had a p95 of 0.71, 0.59 and 1.10 s for its frames, on an idle machine. Its supervisor creates the log about 4 s before the first frame, and any write of another site in the last 5 s
 raised the directory's price to five creates. The kernel admits one create at a time per mount, so two mounts needed three round trips for those, while a quarter of all frames queued behind them.
-Up to eight such writes now count as the job's submission, and do not delay a farm. With that, one run at scale 0.03 on 5 saturated cores had a p95 of 0.46 s.
+Up to eight such writes now count as the job's submission, and do not delay a farm. With that, one run at scale 0.03 on 5 saturated cores had a p95 of 0.46 s. [farm-directory.md](farm-directory.md) has the rest.
 
 ## Sealing after a takeover
 The scripts of bugs 507 and 603 required that a remote `chmod -R` leaves every file with its first site, which a takeover must not. They now require what the loans broke: each owner has its bytes.
