@@ -45,7 +45,7 @@ Those times to `EDQUOT` are from before the second of these two faults, which an
 
 ## The reports overloaded a starting site
 Each new leader started its streams at once: 65,280 calls for 256 shards, also in an empty cluster. On few cores they delayed the heartbeats, leaders stepped down, and their successors started again.
-An independent tester (a model) found that with the defaults of `init`; the tests use at most 64 shards. A leader now starts 8 streams at a time, and the next 8 when those are answered or after 0.5 s.
+An independent tester (a model) found that with the defaults of `init`. A leader now starts 8 streams at a time, and the next 8 when those are answered or after 0.5 s.
 
 `sim up --sites 3 --shards 256` on 3 cores, two runs each, alternately:
 
