@@ -98,6 +98,9 @@ A stored pin is current wherever it is, because the owner revokes all of them be
 The pin and the child need not be at one site: a shot that moves during the outage cannot pin its path. A lookup that nobody can answer is now refused a round trip later,
 so the refusal is remembered for 2 s. A peer searches its shards only for a directory that some site pins, or each refused lookup would occupy all shards of all sites.
 
+The queries first had 1.5 s, and a timeout counted as a refusal. A pause of a local node then failed the walks for 2 s, in 6 of 16 pauses. They now have 3 s from the start of the read, wait for
+each peer whose site is not cut off, and a timeout is not remembered. No call failed in 32 pauses.
+
 The price of having no lease was underestimated (bug 656). With two such directories and the default topology, 20 `cat` commands took 25.5 s instead of 0.02, also the second time and after the files had moved to the reader's site:
 the kernel asks for the lookup and for the permissions of each directory. A scene of 2,320 files would take 50 minutes. The third option above is the fix, and is not built.
 

@@ -58,6 +58,22 @@ func TestOutageHidesNoThirdSite(t *testing.T) {
 	})
 }
 
+// The queries are lost for as long as the failover of a paused gateway can take.
+func TestPinsOfPeersOutlastAFailover(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		tree := newThirdSiteTree(sim)
+		heal := sim.network.cutSite(1)
+		sim.runFor(5 * time.Second)
+		failoverEnd := sim.loop.GetElapsedTime() + 1800*time.Millisecond
+		sim.network.isDropped = func(message *pb.Message) bool {
+			return message.GetFindChildren() != nil && sim.loop.GetElapsedTime() < failoverEnd
+		}
+		tree.mounts[1].requireWalk(tree.file)
+		heal()
+		sim.checkRecovery()
+	})
+}
+
 // Site 2 cannot reach site 1, which goes on changing the path together with site 3. The model checks each answer.
 func TestPinsOfPeersServeNoStaleName(t *testing.T) {
 	runScenario(t, func(sim *simulation) {

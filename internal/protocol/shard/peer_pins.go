@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	// peerPinTimeout bounds the queries of one read. They start when the owner has been silent for suspicionTimeout, and
-	// so end by fragment.RefusalTimeout.
-	peerPinTimeout = 1500 * time.Millisecond
+	// peerPinTimeout bounds the queries of one read, from its start. It outlasts a failover, and ends before fragment.RefusalTimeout.
+	peerPinTimeout = 3 * time.Second
 	// peerPinMissDuration is the time for which a read that no peer could answer is refused without another query.
 	peerPinMissDuration = 2 * time.Second
 )
@@ -42,14 +41,13 @@ func newPeerPinReader(term *termContext, peers *peerSet, rpc *rpcClient, childre
 
 // readDirectory returns a peer's pin on link.Directory and, if link has a name, that entry. Both are nil unless all is found.
 // The child may be at any site, also at one that got it during the outage and could not pin its path.
-func (reader *peerPinReader) readDirectory(link *pb.ParentLink) (pin *pb.Inode, entry *pb.Entry) {
-	deadline := reader.env.Now().Add(peerPinTimeout)
+func (reader *peerPinReader) readDirectory(link *pb.ParentLink, deadline clock.Instant) (pin *pb.Inode, entry *pb.Entry) {
 	// A site reads a sealed tree by its pin only if it has a copy.
 	if fragment.IsSealed(link.Directory) || reader.hasMissed(&pb.ParentLink{Directory: link.Directory}) || reader.hasMissed(link) {
 		return nil, nil
 	}
 	if pin, entry = reader.queryPeers(&pb.FindChildren{PinnedLink: link}, deadline); pin == nil {
-		reader.missedAt.Add(linkKey{directory: link.Directory}, reader.env.Now())
+		reader.recordMiss(linkKey{directory: link.Directory}, deadline)
 		return nil, nil
 	}
 	if entry != nil || len(link.Name) == 0 {
@@ -70,9 +68,16 @@ func (reader *peerPinReader) findEntry(link *pb.ParentLink, deadline clock.Insta
 		return nil
 	}
 	if _, entry = reader.queryPeers(&pb.FindChildren{PinnedLink: link, NeedsNoPin: true}, deadline); entry == nil {
-		reader.missedAt.Add(linkKey{link.Directory, string(link.Name)}, reader.env.Now())
+		reader.recordMiss(linkKey{link.Directory, string(link.Name)}, deadline)
 	}
 	return entry
+}
+
+// recordMiss ignores a query that has reached its deadline, since the peer that has not answered may have the pin.
+func (reader *peerPinReader) recordMiss(key linkKey, deadline clock.Instant) {
+	if now := reader.env.Now(); now < deadline {
+		reader.missedAt.Add(key, now)
+	}
 }
 
 func (reader *peerPinReader) hasMissed(link *pb.ParentLink) bool {
@@ -80,11 +85,11 @@ func (reader *peerPinReader) hasMissed(link *pb.ParentLink) bool {
 	return hasMissed && reader.env.Now().Sub(missedAt) < peerPinMissDuration
 }
 
-// queryPeers returns at the first complete answer, when no peer that is not suspect remains to answer, or at deadline.
+// queryPeers returns at the first complete answer, when no peer that is not cut off remains to answer, or at deadline.
 func (reader *peerPinReader) queryPeers(query *pb.FindChildren, deadline clock.Instant) (pin *pb.Inode, entry *pb.Entry) {
 	var answered task.Signal
 	pending := slices.DeleteFunc(reader.peers.listAllSites(), func(site uint32) bool {
-		return site == reader.config.Site || reader.peers.isSuspect(site)
+		return site == reader.config.Site || reader.peers.isCutOff(site)
 	})
 	var foundPin *pb.Inode
 	var foundEntry *pb.Entry
@@ -102,7 +107,7 @@ func (reader *peerPinReader) queryPeers(query *pb.FindChildren, deadline clock.I
 		})
 	}
 	isComplete := func() bool { return foundEntry != nil || foundPin != nil && len(query.PinnedLink.Name) == 0 }
-	mayAnswer := func(site uint32) bool { return !reader.peers.isSuspect(site) }
+	mayAnswer := func(site uint32) bool { return !reader.peers.isCutOff(site) }
 	for !isComplete() && slices.ContainsFunc(pending, mayAnswer) && reader.env.Now() < deadline {
 		reader.scheduler.Wait(&answered, min(deadline, reader.env.Now().Add(livenessPollInterval)))
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -9,21 +10,22 @@ import (
 //
 // The pin has the permissions. An entry is current if a site owns or pins its child: every
 // mutation of the entry prepares the child or revokes its pin before it commits.
-func (proxy *siteCache) readPinned(request *pb.Message) *pb.Reply {
+func (proxy *siteCache) readPinned(request *pb.Message, startTime clock.Instant) *pb.Reply {
 	directory, read := request.Fragment, request.GetRead()
 	if !fragment.IsDirectory(directory) || read.List {
 		return nil
 	}
 	grant := &pb.Grant{OwnerSite: proxy.locator.locateFragment(directory).Site, IsPinned: true}
 	link, asksPeers := &pb.ParentLink{Directory: directory, Name: read.Name}, grant.OwnerSite != 0 && proxy.peers.isCutOff(grant.OwnerSite)
+	deadline := startTime.Add(peerPinTimeout)
 	if proxy.view.GetPin(directory).GetInode() == nil {
 		if !asksPeers {
 			return nil
 		}
-		return proxy.readPeerPin(link, grant)
+		return proxy.readPeerPin(link, grant, deadline)
 	}
 	if len(read.Name) > 0 {
-		deadline, entry := proxy.env.Now().Add(peerPinTimeout), proxy.children.findPinnedEntry(link)
+		entry := proxy.children.findPinnedEntry(link)
 		if entry == nil && asksPeers {
 			entry = proxy.peerPins.findEntry(link, deadline)
 		}
@@ -47,8 +49,8 @@ func (proxy *siteCache) readPinned(request *pb.Message) *pb.Reply {
 }
 
 // readPeerPin completes grant from the pin of another site, or returns nil. It has no lease, since no revocation would reach this site.
-func (proxy *siteCache) readPeerPin(link *pb.ParentLink, grant *pb.Grant) *pb.Reply {
-	pin, entry := proxy.peerPins.readDirectory(link)
+func (proxy *siteCache) readPeerPin(link *pb.ParentLink, grant *pb.Grant, deadline clock.Instant) *pb.Reply {
+	pin, entry := proxy.peerPins.readDirectory(link, deadline)
 	if pin == nil {
 		return nil
 	}
@@ -80,7 +82,7 @@ func (proxy *siteCache) readPinnedAndFetch(request *pb.Message) *pb.Reply {
 	if !read.IsWalk || read.Uncached || len(read.Name) > 0 && !proxy.children.hasFoundChild(directory, read.Name) {
 		return nil
 	}
-	reply := proxy.readPinned(request)
+	reply := proxy.readPinned(request, proxy.env.Now())
 	if reply == nil {
 		return nil
 	}

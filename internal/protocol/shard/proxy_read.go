@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -85,7 +86,9 @@ func (proxy *siteCache) serveProxyRead(request *pb.Message) *pb.Reply {
 	if read.NeedsLease {
 		defer proxy.writers.demandLease(id, read)()
 	}
-	pending := &proxyRead{request: request, mount: getReader(request), subject: getFetchSubject(id, read), start: proxy.fetchTable.GetLastNumber()}
+	pending := &proxyRead{
+		request: request, mount: getReader(request), subject: getFetchSubject(id, read), start: proxy.fetchTable.GetLastNumber(), startTime: proxy.env.Now(),
+	}
 	proxy.waitForFetchSpacing(pending.subject)
 	for {
 		if read.NeedsLease {
@@ -113,6 +116,8 @@ type proxyRead struct {
 	// joined may bring a lease. own began after this read, so it answers it without one too.
 	joined, own *fetch
 	hasTriedPin bool
+	// startTime is not the request's ReceivedAtNs, which each repetition advances.
+	startTime clock.Instant
 }
 
 // mayBlockFetches reports whether the fetches of other mounts may be waiting for the reader to release its write lease.
@@ -144,7 +149,7 @@ func (proxy *siteCache) findAnswer(pending *proxyRead) *pb.Reply {
 	var reply *pb.Reply
 	ownerSite := proxy.locator.locateFragment(request.Fragment).Site
 	if !pending.hasTriedPin && (proxy.peers.isCutOff(ownerSite) || isAnswered && own.reply.Code == pb.Code_CODE_UNREACHABLE) {
-		pending.hasTriedPin, reply = true, proxy.readPinned(request)
+		pending.hasTriedPin, reply = true, proxy.readPinned(request, pending.startTime)
 	} else if own == nil && pending.joined == nil && proxy.peers.isRecovering(ownerSite) {
 		reply = proxy.readPinnedAndFetch(request)
 	}
