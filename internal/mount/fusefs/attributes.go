@@ -68,7 +68,9 @@ func (fs *fileSystem) getAttributes(request request) error {
 		return attributes, err
 	}
 	requester := request.getRequester()
-	if use == kernelcache.SizeFromReply {
+	if fs.refresher.isOwnRequest(request) { // The purpose of its stat is that the kernel stores the permissions.
+		requester.ReadCallKind = func() kernelcache.CallKind { return kernelcache.CallPermissionCheck }
+	} else if use == kernelcache.SizeFromReply {
 		requester.Refresh = fs.newRefresh(request)
 	}
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (volume.Attributes, error) {

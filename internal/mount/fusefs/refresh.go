@@ -72,11 +72,11 @@ func (fs *fileSystem) fetchRelocated(request request, fetch func() (volume.Attri
 	return fs.fetchFollowed(request, attributes, fetch)
 }
 
-// newRefresh returns the kernelcache.Requester.Refresh of a GETATTR.
+// newRefresh returns the kernelcache.Requester.Refresh of another process's GETATTR.
 func (fs *fileSystem) newRefresh(request request) func(*volume.Attributes, time.Duration) bool {
 	isRefreshed := false
 	return func(attributes *volume.Attributes, changeDelay time.Duration) bool {
-		if isRefreshed || !fs.cache.NeedsRefresh(request.NodeId, attributes, changeDelay) || fs.refresher.isOwnRequest(request) || request.isStat() {
+		if isRefreshed || !fs.cache.NeedsRefresh(request.NodeId, attributes, changeDelay) || request.isStat() {
 			return false
 		}
 		isRefreshed = true
