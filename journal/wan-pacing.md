@@ -146,6 +146,33 @@ and 18 ms after. The first transfer at 100 Mbit/s and 150 ms had a p50 of 9.9 to
 
 Jitter of 40 ms on each packet in one direction still gives 0.2 to 0.8 in the model. A link that becomes up to about 15% slower can keep a queue of up to 24 ms.
 
+## An overloaded gateway
+In [a farm's launch](where-the-time-goes.md), the gateway's goroutines waited for up to a second to run. That exceeds the jitter margin, so the pacer took it for an overload and set its rate to what had arrived,
+which was the little that the mounts had asked for. The estimate fell from 125 to 0.12 MB/s within 15 s, in one direction and later in the other, and stayed below 2 MB/s for most of 90 s.
+
+Each gateway now measures how long a goroutine that yields waits, and sends that in its echoes. A probe that is late by less than twice the sum of both ends is no evidence of a queue or of a longer path.
+The pacer then holds its rate and sends 80% of it. In the model, with 3 Mbit/s of control messages, 10 s without data and then 30 s with data, at host delays of up to 0.3 and 1 s:
+
+| Variant | Utilisation of 100 Mbit/s | p95 queue, also at 1 Gbit/s | Afterwards |
+|---|---|---|---|
+| Before | 0.04, 0.03 | Up to 0.12 s | |
+| The delay is only subtracted, and the rate may grow to 1.3 times the delivered one | 1.0 | 0.9 to 4.7 s | The queue stays, because it has raised the baseline. |
+| No growth on a late probe | 1.0 | 0.1 to 1.5 s | The same |
+| And 80% of the rate | 0.89, 0.80 | Up to 0.27 s | The same at 1 Gbit/s: late quiet probes had confirmed a longer path. |
+| And late probes leave the baseline alone (chosen) | 0.83, 0.80 | Under 6 ms | 8 ms |
+
+On three shared cores, 12,000 goroutines that compute and yield were added to the receiving node. It served single reads for 8 s, and then 15 readers of 40 MiB each, for at most 18 s. Three runs each, alternately:
+
+| | Lowest estimate, MB/s | Bulk read, MB/s |
+|---|---|---|
+| Before | 38, 0.1, 12 | 34, 29, 28 |
+| After | 127, 125, 126 | 49, 33, 43 |
+
+The estimate then rose to 138 to 170 MB/s, above the link's 125. Without the single reads before the bulk, the old pacer had fallen only briefly, so the first attempts at a reproduction failed.
+
+**It does not end the collapse on VMs.** With 1,000 mounts the lowest estimate was 19 MB/s in one run and 0.9 in the next, against 1.4 without the change. In the second, the gateway lost half of its time to its host, and the packets probably waited
+in its tunnel, which the process cannot see. The pacer yields to any queue that is not its own. What is left to try is that a sender with little to send never lowers its estimate, as in BBR. The kernel's round-trip time was rejected on paper, since a proxy that ends TCP hides the link from it.
+
 ## What failed
 - Small demand messages bypassed the queue only while the *total* modelled queue was short. On the first
   transfer over 100 Mbit/s they fell behind bulk data, and waited up to 373–503 ms. With an allowance of their

@@ -404,7 +404,9 @@ type GatewayEcho struct {
 	// number is that of the probe.
 	Number int64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	// is_suspended means that the sender's site does not serve from the sender's disk.
-	IsSuspended   bool `protobuf:"varint,5,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	IsSuspended bool `protobuf:"varint,5,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// host_delay_ns is how long the goroutines of the sender's process have lately waited to run.
+	HostDelayNs   int64 `protobuf:"varint,6,opt,name=host_delay_ns,json=hostDelayNs,proto3" json:"host_delay_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +474,13 @@ func (x *GatewayEcho) GetIsSuspended() bool {
 		return x.IsSuspended
 	}
 	return false
+}
+
+func (x *GatewayEcho) GetHostDelayNs() int64 {
+	if x != nil {
+		return x.HostDelayNs
+	}
+	return 0
 }
 
 // GatewayReport is a node's view of one link for which it acts as gateway.
@@ -625,7 +634,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\bcontacts\x18\x01 \x03(\v2\x16.roamfs.GatewayContactR\bcontacts\x12\x1f\n" +
 	"\vis_degraded\x18\x02 \x01(\bR\n" +
 	"isDegraded\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x03R\x06number\"\xaf\x01\n" +
+	"\x06number\x18\x03 \x01(\x03R\x06number\"\xd3\x01\n" +
 	"\vGatewayEcho\x12\x1d\n" +
 	"\n" +
 	"arrival_ns\x18\x01 \x01(\x03R\tarrivalNs\x12%\n" +
@@ -633,7 +642,8 @@ const file_gateway_proto_rawDesc = "" +
 	"\vis_degraded\x18\x03 \x01(\bR\n" +
 	"isDegraded\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x03R\x06number\x12!\n" +
-	"\fis_suspended\x18\x05 \x01(\bR\visSuspended\"\xb8\x01\n" +
+	"\fis_suspended\x18\x05 \x01(\bR\visSuspended\x12\"\n" +
+	"\rhost_delay_ns\x18\x06 \x01(\x03R\vhostDelayNs\"\xb8\x01\n" +
 	"\rGatewayReport\x12.\n" +
 	"\x06direct\x18\x01 \x01(\v2\x16.roamfs.GatewayContactR\x06direct\x12.\n" +
 	"\x06onward\x18\x02 \x03(\v2\x16.roamfs.GatewayContactR\x06onward\x12(\n" +

@@ -184,6 +184,7 @@ func (m *GatewayEcho) CloneVT() *GatewayEcho {
 	r.IsDegraded = m.IsDegraded
 	r.Number = m.Number
 	r.IsSuspended = m.IsSuspended
+	r.HostDelayNs = m.HostDelayNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -630,6 +631,11 @@ func (m *GatewayEcho) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HostDelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostDelayNs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsSuspended {
 		i--
 		if m.IsSuspended {
@@ -967,6 +973,9 @@ func (m *GatewayEcho) SizeVT() (n int) {
 	}
 	if m.IsSuspended {
 		n += 2
+	}
+	if m.HostDelayNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostDelayNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1780,6 +1789,25 @@ func (m *GatewayEcho) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSuspended = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostDelayNs", wireType)
+			}
+			m.HostDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2807,6 +2835,25 @@ func (m *GatewayEcho) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSuspended = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostDelayNs", wireType)
+			}
+			m.HostDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostDelayNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,6 +71,7 @@ type Gateway struct {
 	healthSource atomic.Pointer[func(node uint32) bool]
 	// isSuspended is the argument of SetSuspended.
 	isSuspended atomic.Bool
+	hostDelay   hostDelayMeter
 
 	messageHandlers [256]atomic.Pointer[MessageHandler]
 	callHandlers    [256]atomic.Pointer[CallHandler]
@@ -197,6 +198,7 @@ func (g *Gateway) runTicks() {
 			return
 		case <-timer.C:
 		}
+		g.hostDelay.startMeasurement(g.getTime)
 		// Unlike tickCount, tickNumber is the same on all nodes of the site.
 		now, tickNumber := g.getTime(), clock.GetTickNumber(tickInterval)
 		for _, l := range g.getLinks() {

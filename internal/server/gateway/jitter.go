@@ -8,6 +8,8 @@ const (
 	maxJitter       = 250 * time.Millisecond
 	// jitterDecayTime is the time constant with which the estimate falls.
 	jitterDecayTime = 4 * time.Second
+	// hostDelayFactor covers the variation between the waits of a hostDelayMeter and of a probe.
+	hostDelayFactor = 2
 )
 
 // jitter estimates the part of the delay that varies for another reason than our own queue, such as
@@ -15,10 +17,17 @@ const (
 type jitter struct {
 	estimate time.Duration
 	previous probe
+	// hostMargin is 0 unless one of the two processes is overloaded.
+	hostMargin time.Duration
+}
+
+// setHostDelay takes the sum of the two ends' results of a hostDelayMeter. The probes alone reveal a short one.
+func (j *jitter) setHostDelay(delay time.Duration) {
+	j.hostMargin = hostDelayFactor * max(delay-overloadDelay, 0)
 }
 
 // getMargin returns the delay above the baseline that does not count as a queue.
-func (j *jitter) getMargin() time.Duration { return max(j.estimate-toleratedJitter, 0) }
+func (j *jitter) getMargin() time.Duration { return max(j.estimate-toleratedJitter, j.hostMargin) }
 
 // addSample measures jitter as a fall of the delay that exceeds what a link of rate can have drained.
 // A rise is no evidence, because a rate that is too high causes one too. Nor is a repaired probe: an overflowing

@@ -40,6 +40,9 @@ const (
 	// While the queue stays empty, the rate grows by a factor per round trip that doubles from minGrowth to maxGrowth.
 	minGrowth = 0.05
 	maxGrowth = 0.4
+
+	// While the queue is hidden, the rate does not grow, and the pacer sends hiddenQueueShare of it, which drains a queue.
+	hiddenQueueShare = 0.8
 )
 
 // probe records the sender's state when it sent a probe, and then the echo's content.
@@ -98,6 +101,8 @@ type pacer struct {
 	growth         float64
 	// isAtMinimum means that the last measurement was well below the recovery rate, without an overload.
 	isAtMinimum bool
+	// isQueueHidden means that the last sample was late, and that an overloaded process may be the cause.
+	isQueueHidden bool
 
 	plateau            plateau
 	rateBeforeOverload float64
@@ -118,6 +123,9 @@ func newPacer(rate float64) pacer {
 }
 
 func (p *pacer) getTransmissionTime(byteCount int64) time.Duration {
+	if p.isQueueHidden {
+		return getTransmissionTime(byteCount, hiddenQueueShare*p.rate)
+	}
 	return getTransmissionTime(byteCount, p.rate)
 }
 
@@ -234,7 +242,11 @@ func (p *pacer) replaySince(index int, queueDelay time.Duration) {
 func (p *pacer) applySample(sample probe) time.Duration {
 	elapsed := min(sample.sendTime-p.lastSampleTime, 2*sampleInterval)
 	p.lastSampleTime = sample.sendTime
-	if p.baseline.addSample(sample) {
+	excessDelay := sample.getDelay() - p.baseline.getDelay() - overloadDelay
+	p.isQueueHidden = p.baseline.isKnown && excessDelay >= 0 && excessDelay < p.jitter.hostMargin
+	if p.isQueueHidden {
+		p.isRecalibrating = false // The sample says nothing about the path.
+	} else if p.baseline.addSample(sample) {
 		// The path became longer, so the overload that reduced the rate was not real.
 		p.rate = max(p.rate, p.rateBeforeOverload)
 	}
@@ -303,6 +315,9 @@ func (p *pacer) growRate(elapsed time.Duration) {
 	p.busySamples = p.busySamples[:0]
 	if rate, isHigher := p.recovery.takeRate(p.rate); isHigher {
 		p.rate, p.growth = rate, minGrowth
+	}
+	if p.isQueueHidden {
+		return
 	}
 	roundTrips := elapsed.Seconds() / max(p.roundTripTime, 2*sampleInterval).Seconds()
 	p.rate *= 1 + p.growth*roundTrips

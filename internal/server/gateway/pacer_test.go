@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -27,6 +28,8 @@ type linkModel struct {
 	controlMbit float64
 	// schedulingDelay is the greatest extra delay of an overloaded host, which is drawn anew every 50 ms.
 	schedulingDelay time.Duration
+	// reportedHostDelay is what the hostDelayMeter of the receiver measures.
+	reportedHostDelay time.Duration
 }
 
 type simulatedEcho struct {
@@ -90,6 +93,7 @@ func (s *simulation) runFor(duration time.Duration, hasData bool) (utilisation f
 	var busyDuration time.Duration
 	for endTime := s.now + duration; s.now < endTime; s.now += simulationStep {
 		for ; len(s.echoes) > 0 && s.echoes[0].returnTime <= s.now; s.echoes = s.echoes[1:] {
+			s.pacer.jitter.setHostDelay(s.reportedHostDelay)
 			s.pacer.noteEcho(s.now, s.echoes[0].number, s.echoes[0].arrivalTime, s.echoes[0].receivedBytes, 0)
 		}
 		if (hasData && s.pacer.isProbeDue(s.now)) || s.now%(idleProbeTicks*tickInterval) == 0 {
@@ -205,6 +209,54 @@ func TestPacerDoesNotMistakeSchedulingDelayForItsOwnQueue(t *testing.T) {
 			s.expectFullLinkAndShortQueue(t, 5*time.Second)
 		}
 	}
+}
+
+func TestPacerKeepsItsRateWhileAProcessIsOverloaded(t *testing.T) {
+	for _, mbit := range []float64{100, 1000} {
+		for _, delay := range []time.Duration{300 * time.Millisecond, time.Second} {
+			s := newSimulation(linkModel{mbit: mbit, rtt: 150 * time.Millisecond, controlMbit: 3})
+			s.runFor(3*time.Second, true)
+			s.schedulingDelay, s.reportedHostDelay = delay, delay*2/3
+			s.runFor(10*time.Second, false)
+			rate := s.pacer.rate
+			utilisation, queueDelay := s.runFor(30*time.Second, true)
+			t.Logf("%g Mbit/s, delay %s: rate %.1f MB/s, utilisation %.3f, p95 queueing delay %s", mbit, delay, rate/1e6, utilisation, queueDelay)
+			if utilisation < 0.75 || queueDelay > delay {
+				t.Errorf("expected a utilisation of at least 0.75 and a queueing delay of at most %s", delay)
+			}
+			s.schedulingDelay, s.hostDelay, s.reportedHostDelay = 0, 0, 0
+			s.runFor(25*time.Second, true)
+			s.expectFullLinkAndShortQueue(t, 5*time.Second)
+		}
+	}
+}
+
+func TestHostDelayCoversAnOverdueMeasurementAndDecays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter hostDelayMeter
+		startTime := time.Now()
+		getTime := func() time.Duration { return time.Since(startTime) }
+		expectDelay := func(minDelay, maxDelay time.Duration) {
+			t.Helper()
+			if delay := meter.getDelay(getTime()); delay < minDelay || delay > maxDelay {
+				t.Errorf("the delay at %s is %s, expected %s to %s", getTime(), delay, minDelay, maxDelay)
+			}
+		}
+		runTicks := func(tickCount int) {
+			for range tickCount {
+				meter.startMeasurement(getTime)
+				time.Sleep(tickInterval)
+			}
+		}
+		runTicks(3)
+		expectDelay(0, 0)
+		time.Sleep(time.Second)
+		expectDelay(time.Second, time.Second)
+		runTicks(1)
+		expectDelay(800*time.Millisecond, time.Second)
+		runTicks(50)
+		expectDelay(0, overloadDelay)
+	})
 }
 
 func TestRepairedProbesDoNotCountAsJitter(t *testing.T) {

@@ -132,6 +132,7 @@ func (s *session) receiveEcho(conn *transport.Conn, echo *pb.GatewayEcho) error 
 	now, retransmittedBytes := s.gateway.getTime(), getRetransmittedBytes(conn)
 	s.mutex.Lock()
 	previousRate := s.pacer.rate
+	s.pacer.jitter.setHostDelay(s.gateway.hostDelay.getDelay(now) + time.Duration(echo.GetHostDelayNs()))
 	isExpected := s.pacer.noteEcho(now, echo.GetNumber(), time.Duration(echo.GetArrivalNs()), echo.GetReceivedBytes(), retransmittedBytes)
 	rate, roundTripTime, hasQueue := s.pacer.rate, s.pacer.roundTripTime, !s.scheduler.isEmpty()
 	s.mutex.Unlock()
@@ -300,7 +301,7 @@ func (s *session) receiveSignal(conn *transport.Conn, signal *pb.GatewaySignal) 
 		s.isRemoteDegraded.Store(body.Probe.GetIsDegraded())
 		echo := &pb.GatewayEcho{
 			Number: body.Probe.GetNumber(), ArrivalNs: int64(now), ReceivedBytes: s.receivedBytes.Load(), IsDegraded: s.gateway.isDegraded(s.gateway.node),
-			IsSuspended: s.gateway.isSuspended.Load(),
+			IsSuspended: s.gateway.isSuspended.Load(), HostDelayNs: int64(s.gateway.hostDelay.getDelay(now)),
 		}
 		sendSignal(conn, &pb.GatewaySignal{Body: &pb.GatewaySignal_Echo{Echo: echo}})
 		if contacts := body.Probe.GetContacts(); len(contacts) > 0 && s.isUsable() {

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"math"
+	"runtime"
+	"sync"
+	"time"
+)
+
+// hostDelayDecayTime is the time constant with which a measured delay is forgotten.
+const hostDelayDecayTime = time.Second
+
+// hostDelayMeter measures how long a goroutine of this process waits to run. Probes, chunks and echoes wait
+// as long at an overloaded node, for up to seconds, and the pacer would take that for a queue of the link.
+type hostDelayMeter struct {
+	mutex sync.Mutex
+	// peak was measured at peakTime.
+	peak, peakTime time.Duration
+	// dueTime is when the oldest unfinished measurement should have ended.
+	dueTime     time.Duration
+	isMeasuring bool
+}
+
+// getDelay includes a measurement that is overdue, so it covers the start of an overload.
+func (m *hostDelayMeter) getDelay(now time.Duration) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.getDelayLocked(now)
+}
+
+func (m *hostDelayMeter) getDelayLocked(now time.Duration) time.Duration {
+	decay := math.Exp(-max(now-m.peakTime, 0).Seconds() / hostDelayDecayTime.Seconds())
+	return max(time.Duration(float64(m.peak)*decay), now-m.dueTime)
+}
+
+// startMeasurement is called in each tick. The goroutine yields, because that puts it in the
+// runtime's global queue, where the readers of sockets wait. A timer's goroutine passes that queue.
+func (m *hostDelayMeter) startMeasurement(getTime func() time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isMeasuring {
+		return
+	}
+	m.isMeasuring, m.dueTime = true, min(m.dueTime, getTime())
+	go func() {
+		runtime.Gosched()
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		now := getTime()
+		m.peak, m.peakTime = m.getDelayLocked(now), now
+		m.isMeasuring, m.dueTime = false, now+tickInterval
+	}()
+}
