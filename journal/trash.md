@@ -129,6 +129,20 @@ The change touches no file of 1 MiB. Those cases follow the ones of 60,000 bytes
 
 The simulation's new workload writes and moves removed files. Its seed 31 also found that a write to a file which had left during the write's wait stopped the node, in the check of its quota.
 
+### All features together
+
+The target is 10% for a save with a trash, a protection policy, a quota, a default ACL and the audit log. This is `roamfs bench regression overwrites --scale 4 --features trash,protection,quota,acl`
+on 32 idle cores, with a snapshot that is copied to the other site every 10 s. The audit log has no switch, so the other program was the same commit with an `IsAudited` that returns false.
+Each figure is the median and the range of the time's ratio in 14 alternating rounds.
+
+| Save by | 4 KiB, 1 writer | 4 KiB, 16 writers | 60,000 bytes, 16 writers | 1 MiB, 4 writers |
+|---|---|---|---|---|
+| Rename | 1.03 (0.87-1.17) | 1.04 (0.95-1.11) | 1.04 (0.86-1.19) | 0.97 (0.85-1.22) |
+| Unlink | 1.04 (0.87-1.17) | 1.06 (0.93-1.19) | 0.96 (0.81-1.15) | 1.07 (0.89-1.99) |
+| Truncation | 1.06 (0.92-1.27) | 1.02 (0.87-1.35) | 1.17 (1.05-1.35) | 1.06 (0.90-1.45) |
+
+Only the truncation of 60,000 bytes misses it. The numbers of FUSE requests differ by less than 2%. A scene load with these features was not measured.
+
 ### Listing
 
-On the same cores, in single runs, `trash list` of a tree of 20,000 files took 0.23 s with one entry and 0.72 s with 20,230. From a site 150 ms away it took 1.22 s and 1.57 s.
+On two shared cores, in single runs, `trash list` of a tree of 20,000 files took 0.23 s with one entry and 0.72 s with 20,230. From a site 150 ms away it took 1.22 s and 1.57 s.
