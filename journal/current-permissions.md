@@ -20,6 +20,10 @@ The causes are from the kernel's source and these tests. The script's failures w
 
 The first guess was the first row alone. That would have made the third worse: the notification that drops the ACL makes the kernel ignore the mode in the same reply.
 
+The `statx` caused a regression, which the run of all scripts found (`history/pending_unlink_keeps_old_mode`, 6 of 6 checks wrong). During an unlink, the mount makes the kernel ignore
+the replies to `stat` ([346](bugs/346-link-misses-mapped-file.md)). It did that to its own, which also voided the reply of the waiting check, and the `chown` waited for the unlink. The mount's own
+`stat` of a file now counts as a permission check: its reply is stored, with the former link count.
+
 | Wrong results, on four shared cores | Before | After |
 |---|---|---|
 | ACL of a file | 1 in 321 changes | 0 in 2,258 |
