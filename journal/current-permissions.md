@@ -22,7 +22,7 @@ The first guess was the first row alone. That would have made the third worse: t
 
 The `statx` caused a regression, which the run of all scripts found (`history/pending_unlink_keeps_old_mode`, 6 of 6 checks wrong). During an unlink, the mount makes the kernel ignore
 the replies to `stat` ([346](bugs/346-link-misses-mapped-file.md)). It did that to its own, which also voided the reply of the waiting check, and the `chown` waited for the unlink. The mount's own
-`stat` of a file now counts as a permission check: its reply is stored, with the former link count.
+`stat` now counts as a permission check: its reply is stored, with the former link count.
 
 | Wrong results, on four shared cores | Before | After |
 |---|---|---|

@@ -72,10 +72,6 @@ func (fs *fileSystem) getAttributes(request request) error {
 		requester.ReadCallKind = func() kernelcache.CallKind { return kernelcache.CallPermissionCheck }
 	} else if use == kernelcache.SizeFromReply {
 		requester.Refresh = fs.newRefresh(request)
-		if !fragment.IsDirectory(request.id) && fs.refresher.isOwnRequest(request) {
-			// The kernel must store the reply to the stat of storePermissions, also during an unlink, which blocks the chown.
-			requester.ReadCallKind = func() kernelcache.CallKind { return kernelcache.CallPermissionCheck }
-		}
 	}
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (volume.Attributes, error) {
 		if use == kernelcache.SizeFromKernel {
