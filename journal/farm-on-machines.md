@@ -34,7 +34,7 @@ The clients read in the same order, so all were at the same few directories. Onl
 
 **Left to try,** in this order:
 
-- A bound on the bytes that a node has in flight to all mounts, with `TCP_NOTSENT_LOWAT` and a slot per writing connection. Heartbeats would then pass a short queue. It changes the path of every bulk read, and needs its own measurements.
+- A bound on the bytes that a node has in flight to all mounts. That is now the [send gate](send-gate.md).
 - No degradation for CPU while a node serves many requests, and no return of leaderships then. Under the steady load of 4,000 clients, 240 nodes were degraded 357 times in 14 minutes, 334 times for CPU.
 - Read relays that start by bytes, so that a directory of small files does not come from one node.
 - Heartbeats are still mounts times nodes. A mount could renew only at the nodes whose leases it has used recently.

@@ -34,15 +34,15 @@ No timeout of a mount, of Raft or of the health detector has changed: pings, ack
 | Question | Choice | Alternatives |
 |---|---|---|
 | Which bytes are in flight | `TCP_INFO`, read only while the gate is full | `TCP_NOTSENT_LOWAT` bounds the unsent bytes, not those in the link's queue. An acknowledgement by the mount would count its CPU time. Neither was built. |
-| The limit | What was acknowledged in the last 30 ms, from 2 to 64 MiB | A constant must be 19 MB for 10 Gbit/s at 15 ms, which is a queue of 150 ms at 1 Gbit/s. Not built. |
+| The limit | What is acknowledged in 30 ms, or [up to 150 ms](#busy-machines), from 2 to 64 MiB | A constant must be 19 MB for 10 Gbit/s at 15 ms, which is a queue of 150 ms at 1 Gbit/s. Not built. |
 | Few connections | One counts for at most an eighth of the limit, so seven never wait | A single mount would otherwise depend on the polling interval and its round trip. |
-| The order | Equal shares of bytes per connection | In the order of arrival, an artist's read of 16 KiB waits for the whole backlog of a farm: 7 s in the test's model, against under 0.1 s. |
+| The order | Equal shares of bytes per connection, and eight for one that sends metadata | In the order of arrival, an artist's read of 16 KiB waits for the whole backlog of a farm: 7 s in the test's model, against under 0.1 s. |
 | A paused or vanished mount | It stops counting when bytes that were admitted 10 ms after its last progress are acknowledged on another connection. It counts again if it continues. | **A timeout of 100 ms failed**, as the table shows. Eight replies of 1 MiB are a queue of 220 ms on that link, so running connections timed out. Each timeout admitted more and lengthened the queue. |
 
 If nothing is acknowledged for 100 ms, all connections stop counting. A connection asks for its next admission only when the kernel has taken its previous reply.
 
 The bytes in the backlog count as a transfer when they leave it. At first they counted when they were produced, so the [grace of 10 s](node-health.md) ended while a node was still sending.
-Nodes were then degraded at the end of three of four runs, for a round trip of 47 to 166 ms against that of their finished peers.
+Nodes were then degraded in three of the table's four runs with the final gate, for a round trip of 47 to 166 ms. That rule is inferred to be the cause; the next seven runs had no such degradation.
 
 ## An earlier attempt, whose code was not kept
 
@@ -69,3 +69,50 @@ That is right for the few calls that an application waits for, and those are unc
 | A Load that only waits for another one's transfer has no task until that has ended. | A node had 30,000 to 110,000 such coroutines, and their stacks took 15 to 20% of its CPU time. |
 
 The two were not measured separately.
+
+## Busy machines
+
+These are single runs of [the main job](where-the-time-goes.md): 1,000 mounts load an OpenUSD shot from ten nodes, on VMs whose packets pass through tunnels. The last run also had another WAN pacer, a mount that needs less CPU time, and 2.5 times the clients' cores.
+
+| Program | Correct loads | Slowest load | Leaders that stepped down | Memory of the largest node |
+|---|---|---|---|---|
+| `eb53ffa8` | 17 of 975 | | 163 | 2.3 GB |
+| Gate and pending prefetches (`92dd5f1d`) | 994 of 996 | 168 s | 12 | 9.9 GB |
+| The same with another pacer | 762 failed | | | 11 GB |
+| With the changes below (`96ebca5b`) | 990 of 991 | 116 s | 0 | 1.1 GB |
+
+**Wrong guess.** I took the backlog's memory for harmless, because the same replies had waited in the connections' queues before. Each mount has 180 reads in flight, and the nodes built 30 GB of responses.
+The page faults of that memory stalled two nodes of the same shards for 3 s, which caused the third row.
+
+| Change | Reason | Not built |
+|---|---|---|
+| Equal reads share one disk read and one buffer, until the last of their responses is sent. | The mounts ask for the same excerpts. It needs no cache, and no memory when nothing waits. The site cache counts such reads as one use. | A budget for reads in progress. Those that wait for the WAN would hold it, and in a cut delay local reads and refusals. |
+| The limit covers the time until the next poll, and grows to 150 ms while the fastest connection waits under 30 ms. | Nodes with a backlog sent 13 to 90 MB/s of a possible 740. A late poll or a busy mount makes a flight last longer than 30 ms, so the measured rate and the limit lowered each other. Only the link's queue delays all connections. | |
+| A connection that sends metadata has eight shares. | Single lookups waited for up to 58 s behind the mount's own Load replies. | Letting them pass those. The mount would take the Loads for lost. |
+
+They were not measured separately on those machines. `TestSendGateFillsTheLinkOfBusyMachines` has the second in a model.
+
+## Cost
+
+`roamfs bench launch --sites 2 --clients N` on loopback and 32 cores, in three alternating runs of `bbba37ca` and that commit with all these changes.
+
+| Clients | Cold, before | After | Site-cached, before | After |
+|---|---|---|---|---|
+| 1 (a) | 2.48, 2.53, 2.63 s | 2.58, 2.63, 2.49 s | 0.27, 0.16, 0.30 s | 0.16, 0.41, 0.31 s |
+| 16 (a) | 3.76, 2.63, 4.79 s | 2.55, 4.64, 3.80 s | 1.04, 0.89, 3.10 s | 0.92, 3.15, 1.28 s |
+| 64 (a) | 7.33, 5.34, 15.4 s | 5.60, 17.2, 16.0 s | 4.18, 4.07, 7.47 s | 5.97, 10.1, 9.43 s |
+| 64 | 8.95, 4.89, 5.48 s | 5.30, 6.42, 5.23 s | 4.07, 3.29, 4.19 s | 3.56, 3.79, 3.71 s |
+| 64, and no frame waits at the gate | | 5.76, 5.49, 5.43 s | | 3.26, 3.59, 3.60 s |
+
+(a) The host took CPU time from the machine in the third run before, and in the last two after. The site-cached loads of 64 clients were slower in all three pairs, so I repeated them on a quiet machine, where they were not.
+There the gate itself cost them 3 to 9%, within the range of the runs before. A node's CPU time per client stayed at 0.6 to 0.7 s cold and 0.45 s from the cache, against a target of 0.2 s.
+
+## What stands in the way
+
+The measurements are those of the last run on separate machines, whose loads would take 8 s at the limit.
+
+- **All mounts wait for the slowest node, for about 30 s of 90.** It lost 25 to 45% of its CPU time to its host, and had a backlog of 6.5 GB when the other nine were idle. An excerpt is never redirected, and the redirection of other
+  reads spreads them evenly. Redirecting above a fixed backlog would not help, because all nodes have one at first. A node needs its peers' backlogs, and must redirect only reads that are shared: any other would cross its link anyway, and past the gate.
+- **For the first 30 s the nodes are short of CPU**, with 600 Loads pending per mount and 2 million leases after 5 s. In that time 48 calls were refused for the other site's silence, and one for that of a leader.
+- **The gate keeps a queue of 30 ms, which is above the health detector's 25 ms.** A node whose link stays full for 10 s beside idle peers is degraded, as before. That cost the loads about 10 s. Exempting it would also exempt a busy slow node.
+- Sites of 40 nodes with 2 cores were not run again.
