@@ -42,6 +42,8 @@ I blamed the third site's path lease for the last round trip, but the release wa
 | Logs, p95 | 0.45, 0.66, 0.50 | 0.22, 0.26, 0.33 | 0.5 |
 | `ls -l`, p95 of five to seven | 0.77, 0.96, 0.61 | 0.69, 0.60, 0.81 | 0.4: **missed** before and after |
 
+`bench ping-pong --policies demand` at full size met all requirements. On 4 cores of a machine with a load average of about 170, it had 2,232 settled handoffs, against 1,701 before these changes, in single runs.
+
 ### What stands in the way
 Those runs were not traced. A script with the same calls and no rendering, on 4 cores, shows three costs.
 
