@@ -97,6 +97,23 @@ func expectOutput(t *testing.T, command *exec.Cmd, isSuccess bool, expected stri
 	}
 }
 
+func TestMountReloadsACertificateWithARelativePath(t *testing.T) {
+	fixture := newMountFixture(t)
+	directory, logPath := filepath.Dir(fixture.certificatePath), filepath.Join(t.TempDir(), "log")
+	fixture.certificatePath = filepath.Base(fixture.certificatePath)
+	arguments := fixture.getMountArguments()
+	process := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	process.Dir, process.Stderr = directory, openTestFile(t, logPath, os.O_CREATE|os.O_WRONLY)
+	harness.RequireNoError(t, process.Start())
+	waitForLog := func(text string) {
+		harness.WaitUntil(t, "the mount logs "+text, func() error { return exec.Command("grep", "-q", text, logPath).Run() })
+	}
+	waitForLog("msg=mounted")
+	harness.RequireNoError(t, process.Process.Signal(syscall.SIGHUP))
+	waitForLog("reloaded the certificate")
+	harness.RequireNoError(t, errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait()))
+}
+
 func TestMountProcessEnds(t *testing.T) {
 	fixture := newMountFixture(t)
 	process := fixture.startProcess()

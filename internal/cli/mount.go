@@ -96,6 +96,9 @@ Descriptors, mappings, locks, working directories and bind mounts keep working.
 }
 
 func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *slog.Logger) error {
+	if err := leaveWorkingDirectory(&o.clusterPath, &o.certificatePath, &o.pidPath, &mountPoint); err != nil {
+		return err
+	}
 	config, credentials, err := loadCredentials(o.clusterPath, o.certificatePath)
 	if err != nil {
 		return err
@@ -107,9 +110,6 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 		if err := fusedev.CheckNoRequestTimeout(fusedev.SettingsDirectory); err != nil {
 			return fmt.Errorf("--on-unreachable=wait: %w", err)
 		}
-	}
-	if err := leaveWorkingDirectory(&o.clusterPath, &o.certificatePath, &o.pidPath, &mountPoint); err != nil {
-		return err
 	}
 	o.reloadOnSignal(ctx, credentials, logger)
 	connection, err := session.Connect(config, credentials, logger)
