@@ -45,7 +45,10 @@ The unlink of a journal is that commit, and looks like any other.
 | Take only what followed the remover's listing | The shell lists for `rm -r dir/*`, and a listing can come from the kernel's cache. |
 | **Leave out what was modified and removed under one exclusive lock on a sibling** | Chosen. The mount knows both, and the entry names the locked file. If that was removed under its lock too, the process has removed a tree with its lock file, and all comes back. |
 
-It misses a transaction during which the mount's process is replaced, and protocols without a lock, such as git's `index.lock`. The others were ruled out on paper.
+A second tester showed that a write-ahead log still came back, and undid 5 of 35 commits: it is written under locks on another file, and only removed under the lock on its database. The time of
+the modification therefore does not matter for a name that extends the locked file's. Dropping that condition for all names would leave out whatever a program removes beside its lock file.
+
+The rule misses a transaction during which the mount's process is replaced, and protocols without a lock, such as git's `index.lock`. The others were ruled out on paper.
 
 `roamfs restore` marks its working directory with an extended attribute, which keeps it out of a restored tree. The name alone would also leave out a user's directory.
 

@@ -43,6 +43,9 @@ Those times to `EDQUOT` are from before the second of these two faults, which an
 | Above the limit, `cp new scene` emptied `scene`: the truncation was saved, and the new bytes counted as growth. | The `open` is refused. Letting the file regain its size would need a record that outlasts failovers and moves, and would still empty a file whose new version is larger. |
 | A move gave `EDQUOT` for 0.15 to 0.45 s at 75% of the quota, because the destination added its new total to the source's old one. | Each site counts with its lowest total of the last 2.5 s, which adds that time to the overshoot. Requiring the sum to stay above the limit would not do, since a long move counts some files twice all the time. |
 
+Bug 540 is open: a buffered write learns of a reached quota only when it is saved, and its discard shortens the file below a mapping. Saving unsaved growth before a shared mapping is admitted would
+turn the `SIGBUS` into an error of `mmap`, at a commit for each such call. That was not tried.
+
 ## The reports overloaded a starting site
 Each new leader started its streams at once: 65,280 calls for 256 shards, also in an empty cluster. On few cores they delayed the heartbeats, leaders stepped down, and their successors started again.
 An independent tester (a model) found that with the defaults of `init`. A leader now starts 8 streams at a time, and the next 8 when those are answered or after 0.5 s.

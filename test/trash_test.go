@@ -210,6 +210,7 @@ connection.close()
 		{commits + `shutil.rmtree("tree")`, "", "shots.db"},
 		{commits + `os.system("rm -r tree/*")`, "--since 1h", "shots.db"},
 		{commits, "--since 1h", "shots.db"},
+		{strings.Replace(commits, "\n", "\n"+`connection.execute("pragma journal_mode=wal")`+"\n", 1) + `os.system("rm -r tree/*")`, "--since 1h", "shots.db"},
 		{lock + `shutil.rmtree("tree")`, "", "lock new old"},
 		{lock + `os.remove("tree/old"); os.remove("tree/new")`, "--since 1h", "lock old"},
 	} {
@@ -219,7 +220,7 @@ connection.close()
 			t.Errorf("after the program\n%s\nthe restored tree has %q, expected %q", test.program, actual, test.expected)
 		}
 	}
-	requireScript(t, local, `"$0" trash restore 4/tree/new`)
+	requireScript(t, local, `"$0" trash restore 5/tree/new`)
 }
 
 // checkRestoreInheritsGroup restores as a user outside the group of a set-group-ID directory.

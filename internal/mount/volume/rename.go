@@ -110,7 +110,7 @@ func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, na
 			return err
 		}
 		if claimant != nil && !isDirectory {
-			claimant.LockedFile = volume.findLockedFile(ctx, uint32(claimant.Process), name.Directory, child)
+			claimant.LockedFile = volume.findLockedFile(ctx, uint32(claimant.Process), name, child)
 		}
 		remove := &pb.Remove{Directory: name.Directory, Entry: current[0].entry}
 		if remove.ChildVersion, err = volume.fetchRequiredVersion(ctx, child); err != nil {

@@ -3,13 +3,15 @@ package volume
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // A file that a process writes and removes under one exclusive lock on another file of that directory is part of a transaction, as a
-// rollback journal is. Its return would undo that transaction, so the restore of a tree leaves it in the trash. See journal/trash.md.
+// rollback journal is. So is one whose name extends that of the locked file, whenever it was written, as a write-ahead log's does.
+// Its return would undo that transaction, so the restore of a tree leaves it in the trash. See journal/trash.md.
 
 // exclusiveLockStart describes a file at the request that gave a process its first exclusive lock on it.
 type exclusiveLockStart struct {
@@ -39,21 +41,22 @@ func (volume *Volume) recordLockStartLocked(file *inodeState, lock *pb.Lock, ino
 	volume.lockedFiles.Store(file, nil)
 }
 
-// findLockedFile returns Credentials.locked_file for the removal of child from directory by process. Of several locks, the latest counts.
-func (volume *Volume) findLockedFile(ctx context.Context, process uint32, directory, child uint64) (lockedFile uint64) {
+// findLockedFile returns Credentials.locked_file for the removal of child, which has name, by process. Of several locks, the latest counts.
+func (volume *Volume) findLockedFile(ctx context.Context, process uint32, name Name, child uint64) (lockedFile uint64) {
 	var startNs int64
+	var lockedName string
 	for key := range volume.lockedFiles.Range {
 		file := key.(*inodeState)
 		confirmed := &file.getLockTable().confirmed
 		confirmed.mutex.Lock()
 		start := confirmed.exclusiveStarts[process]
-		isInDirectory := slices.ContainsFunc(start.links, func(link *pb.ParentLink) bool { return link.Directory == directory })
-		if isInDirectory && start.timeNs > startNs && confirmed.hasExclusiveLockLocked(process) {
-			lockedFile, startNs = file.id, start.timeNs
+		linkIndex := slices.IndexFunc(start.links, func(link *pb.ParentLink) bool { return link.Directory == name.Directory })
+		if linkIndex >= 0 && start.timeNs > startNs && confirmed.hasExclusiveLockLocked(process) {
+			lockedFile, lockedName, startNs = file.id, string(start.links[linkIndex].Name), start.timeNs
 		}
 		confirmed.mutex.Unlock()
 	}
-	if lockedFile == 0 || lockedFile == child {
+	if lockedFile == 0 || lockedFile == child || strings.HasPrefix(name.Name, lockedName) {
 		return lockedFile
 	}
 	if attributes, err := volume.GetAttributes(ctx, child); err == nil && attributes.MtimeNs < startNs {
