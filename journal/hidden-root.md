@@ -25,7 +25,7 @@ Cloning a detached mount needs Linux 6.15 and `CAP_SYS_ADMIN`. The mount tries t
 |---|---|
 | The root's node ID | It is 5 or 1, and a value of the connection. |
 | `/proc/PID/mountinfo` | The mount's root is `/roamfs`. Commands and the search for a moved mount take that path from the mount, and do not infer it: a user can create a directory of that name. |
-| `mount -a` | libmount takes a line of `/etc/fstab` for mounted only if that root is `/`, and so runs the helper again. The helper succeeds if the mount point has a served mount with the same source and flags. |
+| `mount -a` | libmount takes a line of `/etc/fstab` for mounted only if that root is `/`, and so runs the helper again. Under `mount -a`, the helper succeeds if the mount point has a served mount of the same source. A first version did that for any caller with the same flags, and so reported success for another `subdir`. |
 | `mount --takeover` | The state has version 2, which earlier programs refuse. A mount of version 1 is taken over, and keeps its root until it is mounted again. |
 
 ## Measurements

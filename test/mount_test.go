@@ -152,7 +152,10 @@ func TestMountHelperCall(t *testing.T) {
 	expectOutput(t, callHelper(certificate+",ro,block_cache_mib=64"), true, "")
 	expectErrno(t, "mkdir in a read-only mount", os.Mkdir(fixture.getPath("directory"), 0o755), syscall.EROFS)
 	expectOutput(t, callHelper(certificate), false, "already mounted")
-	expectOutput(t, callHelper(certificate+",ro,block_cache_mib=64"), true, "") // "mount -a" repeats the call.
+	expectOutput(t, callHelper(certificate+",ro,subdir=/"), false, "already mounted")
+	mountAll := exec.Command("bash", append([]string{"-c", `"$@"; exit`, "-a"}, callHelper(certificate+",ro").Args...)...)
+	mountAll.Args[0] = "mount" // The helper's parent has the arguments of "mount -a".
+	expectOutput(t, mountAll, true, "")
 }
 
 func TestCommandsResolvePaths(t *testing.T) {

@@ -29,8 +29,6 @@ type mountOptions struct {
 	// optionList holds the values of -o.
 	optionList []string
 	fuse       fusedev.Options
-	// isHelperCall is the value of helperFlag.
-	isHelperCall bool
 }
 
 func newMountCommand() *cobra.Command {
@@ -63,6 +61,9 @@ Descriptors, mappings, locks, working directories and bind mounts keep working.
 					return err
 				}
 			}
+			if !isBackgroundProcess() && options.isSkippedByMountAll(arguments[0]) {
+				return nil
+			}
 			if options.isBackground && !isBackgroundProcess() {
 				return startBackgroundProcess(command.Context(), options.logPath)
 			}
@@ -89,8 +90,6 @@ Descriptors, mappings, locks, working directories and bind mounts keep working.
 	flags.StringVar(&options.pidPath, "pid-file", "", "`file` that gets the ID of the process that serves the mount")
 	flags.BoolVar(&options.isBackground, "background", false, "return once mounted, and log to --log-file")
 	flags.StringVar(&options.logPath, "log-file", "/var/log/roamfs-mount.log", "log `file` of a mount in the background")
-	flags.BoolVar(&options.isHelperCall, helperFlag, false, "succeed if the file system is already mounted there with the same flags")
-	flags.Lookup(helperFlag).Hidden = true
 	flags.StringSliceVarP(&options.optionList, "options", "o", nil, "comma-separated mount `options`")
 	return command
 }
@@ -126,10 +125,6 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	}
 	if connection.GetIdentity().IsReadOnly {
 		o.fuse.Flags = append(o.fuse.Flags, "ro")
-	}
-	// "mount -a" skips only the mounts whose root in /proc/self/mountinfo is "/", and fails if the helper does.
-	if o.isHelperCall && !o.isTakeover && fusedev.IsServed(mountPoint, o.fuse) {
-		return nil
 	}
 	o.subdirectoryPath = filepath.Join("/", o.subdirectoryPath)
 	process := &mountProcess{mountOptions: o, mountPoint: mountPoint, credentials: credentials, connection: connection, logger: logger}

@@ -9,6 +9,8 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +18,9 @@ import (
 
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 )
 
 const (
@@ -24,8 +29,6 @@ const (
 	backgroundVariable = "ROAMFS_MOUNT_BACKGROUND"
 	startupDescriptor  = 3
 	startupSuccess     = "mounted"
-	// helperFlag states that mount(8) runs the command.
-	helperFlag = "mount-helper"
 )
 
 // ignoredMountOptions concern only mount(8) and systemd, or are always in effect.
@@ -40,7 +43,27 @@ func translateMountHelperCall(arguments []string) []string {
 	if optionIndex < 2 || optionIndex+1 == len(arguments) || !strings.Contains(arguments[0], "/") {
 		return arguments
 	}
-	return []string{"mount", "--background", "--" + helperFlag, "--cluster", arguments[0], "-o", arguments[optionIndex+1], "--", arguments[1]}
+	return []string{"mount", "--background", "--cluster", arguments[0], "-o", arguments[optionIndex+1], "--", arguments[1]}
+}
+
+// mountAllPattern matches the /proc/PID/cmdline of "mount -a". The letters are its options without a value.
+var mountAllPattern = regexp.MustCompile(`^([^\x00]*/)?mount\x00(.*\x00)?(--all\x00|-[cfFlnrsvw]*a)`)
+
+// isSkippedByMountAll reports whether "mount -a" asks for a mount that exists. It skips those by itself, whatever their options,
+// only if their root in /proc/self/mountinfo is "/". Any other caller gets an error, since it may expect another subdir.
+func (o *mountOptions) isSkippedByMountAll(mountPoint string) bool {
+	const maxAncestorCount = 3 // mount.fuse3 and its shell can be in between.
+	source, err := filepath.Abs(o.clusterPath)
+	ancestors := []uint32{uint32(os.Getppid())}
+	for count := 0; err == nil && !o.isTakeover && count < maxAncestorCount && len(ancestors) == 1; count++ {
+		ancestor := procfs.Thread(ancestors[0])
+		commandLine, _ := ancestor.ReadFile("cmdline") // An empty one does not match.
+		if mountAllPattern.MatchString(commandLine) {
+			return fusedev.IsServed(mountPoint, source)
+		}
+		ancestors = ancestor.ReadStatus().ParseNumbers("PPid")
+	}
+	return false
 }
 
 // applyOptionList sets the flags that -o names, and passes the remaining options to the kernel.

@@ -28,19 +28,14 @@ func IsDead(mountPoint string) bool {
 	return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
 }
 
-// IsServed reports whether mountPoint shows a mount that has the Source and the Flags of options, and its process. It blocks while that is paused.
-func IsServed(mountPoint string, options Options) bool {
-	mountPoint, expectedFlags, err := DescribeMount(mountPoint, options)
+// IsServed reports whether mountPoint shows a mount of source that has its process. It blocks while that process is paused.
+func IsServed(mountPoint, source string) bool {
+	mountPoint, err := resolveMountPoint(mountPoint)
 	if err != nil {
 		return false
 	}
 	mount, err := findMount(mountPoint)
-	if err != nil {
-		return false
-	}
-	flags := slices.DeleteFunc(strings.Split(mount.Options, ","), func(name string) bool { return !mountFlags[name].isSet })
-	slices.Sort(flags)
-	return mount.Source == options.Source && slices.Equal(flags, expectedFlags) && !IsDead(mountPoint)
+	return err == nil && mount.Source == source && !IsDead(mountPoint)
 }
 
 // replaceDeadMount is attachMountPoint for a mount point that has a dead mount.
