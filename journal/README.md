@@ -76,6 +76,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Outside test suites and real applications](posix-suites.md)
 - [POSIX ACLs](posix-acls.md)
 - [The hidden root](hidden-root.md)
+- [The mount's CPU time in a scene load](mount-cpu.md)
 - [Permission checks after a remote change](current-permissions.md)
 - [Read-only machines, and mounts of one directory](restricted-machines.md)
 - [Prefetch](prefetch.md)

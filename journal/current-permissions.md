@@ -26,8 +26,12 @@ the replies to `stat` ([346](bugs/346-link-misses-mapped-file.md)). It did that 
 
 | Wrong results, on four shared cores | Before | After |
 |---|---|---|
-| ACL of a file | 1 in 321 changes | 0 in 2,258 |
-| Mode of a directory | 1 in 307 | 0 in 2,316 |
+| ACL of a file | 1 in 321 changes | 0 in 4,547 |
+| Mode of a directory | 1 in 307 | 0 in 4,599 |
+| Modes of four nested directories | not run | 0 in 1,960 |
+
+**A regression of the first version.** Beside a pending `unlink`, the mount makes the kernel ignore the reply to a `stat`, and did that for its own too. The `chown` then waited for the unlink's lock,
+and the check used the old mode (`pending_unlink_keeps_old_mode.py`). The mount's own requests now count as permission checks.
 
 ## Cost and limit
 
