@@ -104,10 +104,8 @@ func startBackgroundProcess(ctx context.Context, logPath string) error {
 		return err
 	}
 	defer reader.Close()
-	// A descriptor of the caller would keep its file system busy.
-	if err := unix.CloseRange(uint(syscall.Stderr)+1, math.MaxInt32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
-		return os.NewSyscallError("close_range", err)
-	}
+	// A descriptor of the caller would keep its file system busy. Before Linux 5.11 the call fails, and the mount works nonetheless.
+	_ = unix.CloseRange(uint(syscall.Stderr)+1, math.MaxInt32, unix.CLOSE_RANGE_CLOEXEC)
 	process := exec.Command(program, os.Args[1:]...)
 	process.Env, process.SysProcAttr = append(os.Environ(), backgroundVariable+"=1"), &syscall.SysProcAttr{Setsid: true}
 	process.Stdout, process.Stderr, process.ExtraFiles = log, log, []*os.File{writer}

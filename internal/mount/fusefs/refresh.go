@@ -147,7 +147,7 @@ func (fs *fileSystem) refreshPermissions(nodeID uint64, attributes volume.Attrib
 			return // The requester may hold a lock that the path walk needs.
 		}
 	}
-	_ = fs.waitForOwnCall(call, time.Until(deadline)) // It only prevents false refusals.
+	_ = fs.waitForOwnCall(call, time.Until(deadline)) // After a failure, the kernel can check against the old permissions (bug 313).
 }
 
 func (fs *fileSystem) storePermissions(mountPoint string, nodeID uint64, attributes *volume.Attributes) error {
