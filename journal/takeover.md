@@ -90,6 +90,34 @@ A first return now waits 20 s instead of 4 minutes, so that a wrong guess is che
 
 `pointer-storm` and `split-ownership` kept all promises at full size. They ran at the same time on those cores, and missed three and four of their targets for time, which were not measured on an idle machine.
 
+## Idle shots that takeovers have moved there and back
+Two sites changed files in six sibling directories, and each took their parent's whole tree, with four idle shots. That counted as a move there and back, so a farm that then
+started on a shot could not pull it for 16 minutes. Its median save took 0.91 to 0.98 s, and 0.09 s in the shot that it had used from the start (5 saturated cores, 150 ms).
+
+A takeover is now speculative until the directory is changed at its destination. Reads do not end that: the first site's reviewer lists the frames as soon as the farm starts.
+The move record has the depth of the taken tree, so a takeover of the shot passes where another one of the sequence does not. It also counts the speculative moves, which a pull subtracts.
+
+The ping-pong figures are from `bench ping-pong --policies demand --files 20000 --rate 800`, seeds 1 and 2, on 5 cores that other tests used too. The last column is the time for the
+set that both sites used at once to follow the remaining site. About 90 s means that a directory of it had moved twice.
+
+| Option | Farm's median in idle shots, s | Handoffs while settling | Then | Shared set follows, s |
+|---|---|---|---|---|
+| Before | 0.91 to 0.98 | 16,474 and 20,521 | 0 and 0 | 27 and 22 |
+| Each unused takeover yields after 5 s | 0.12 to 0.18 | 20,348 and 21,046 | 3 and 3 | 92 and 89 |
+| The same, but pulls and takeovers wait 20 s after a first move | 0.16 to 0.25 | 19,385 and 20,538 | 1,261 and 1,529 | 91 and 91 |
+| A first move is treated wholly as before (chosen) | not measured | not measured | not measured | not measured |
+
+The third row settled while the farm's test saturated the same cores, so its late handoffs may be due to that.
+
+| Not built | Why |
+|---|---|
+| Do not count a takeover at all | Idle shots would cross the link every 20 s for as long as both sites work. |
+| Apply the rule to all moves | A site whose turn ends just as a directory arrives would lose it at once, in each turn. |
+| Take no subtree in which the mount has not worked | Moving those ahead of the program is the purpose of a takeover. |
+
+The owner's leader keeps the last writes in memory. After a failover, a used takeover looks speculative until the next write, which can cost one more move.
+A farm that starts within 20 s of a shot's first takeover still waits for the rest of that time.
+
 ## Not done
 - Bytes that the destination has cached count like others. The owner does not know of them, and the site cache has no query for that.
 - A hard link to a file of a library that a third site uses still crosses the WAN, because the file stays.

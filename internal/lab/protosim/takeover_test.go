@@ -73,6 +73,92 @@ func TestTakeoverLeavesWhatOtherSitesUse(t *testing.T) {
 	}
 }
 
+// takeOverThereAndBack moves the idle fixture to site 2 and back, by takeovers of a tree at depth 1.
+func (fixture *placementFixture) takeOverThereAndBack() {
+	for _, taker := range []*mount{fixture.far, fixture.owner} {
+		fixture.runFor(25 * time.Second)
+		fixture.takeOverTree(taker, 1)
+		fixture.requireOwner(taker.site.number, "after a takeover")
+	}
+	fixture.runFor(10 * time.Second)
+}
+
+func (fixture *placementFixture) takeOverTree(taker *mount, treeDepth uint32) {
+	takeover := &pb.Takeover{ByteBudget: math.MaxUint32, TreeDepth: treeDepth}
+	move := &pb.Move{Fragments: slices.Concat([]uint64{fixture.directory}, fixture.files), DestinationSite: taker.site.number, Takeover: takeover}
+	taker.runTask(func() { taker.callShard(&pb.Message{Fragment: fixture.directory, Body: &pb.Message_Move{Move: move}}) })
+	fixture.runFor(2 * time.Second)
+}
+
+// requireOwnerAfterSaves requires the owner of the fixture's directory after two saves of writer.
+func (fixture *placementFixture) requireOwnerAfterSaves(writer *mount, expected uint32) {
+	writer.runTask(func() {
+		writer.saveByRename(fixture.directory, "a", true)
+		writer.saveByRename(fixture.directory, "b", true)
+	})
+	if fixture.runFor(2 * time.Second); fixture.findOwner(fixture.directory) != expected {
+		fixture.reportViolation("after saves at site %d, site %d owns the directory, expected site %d", writer.site.number, fixture.findOwner(fixture.directory), expected)
+	}
+}
+
+func TestTakeoversOfAnIdleDirectoryDoNotDelayItsUsers(t *testing.T) {
+	for name, scenario := range map[string]func(*placementFixture){
+		"saves pull it, and the next site's pull is a first return": func(fixture *placementFixture) {
+			fixture.requireOwnerAfterSaves(fixture.far, 2)
+			fixture.runFor(25 * time.Second)
+			fixture.requireOwnerAfterSaves(fixture.owner, 1)
+		},
+		"a takeover of a deeper tree moves it": func(fixture *placementFixture) {
+			fixture.takeOverTree(fixture.far, 2)
+			fixture.requireOwner(2, "after a takeover at depth 2")
+		},
+		"dominance moves it": func(fixture *placementFixture) {
+			for range 20 {
+				fixture.far.session.AddUsage(fragment.GetShard(fixture.directory), &pb.Usage{Directory: fixture.directory, OwnerSite: 1, WorkReads: 10})
+				fixture.runFor(500 * time.Millisecond)
+			}
+			fixture.requireOwner(2, "after 10 s of dominance")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runPlacementScenario(t, func(fixture *placementFixture) {
+				fixture.takeOverThereAndBack()
+				scenario(fixture)
+			})
+		})
+	}
+}
+
+func TestTakeoversDoNotBounceAnIdleDirectory(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		fixture.takeOverThereAndBack()
+		for range 10 {
+			fixture.takeOverTree(fixture.far, 1)
+			fixture.requireOwner(1, "after a third takeover at depth 1")
+			fixture.runFor(time.Minute)
+		}
+	})
+}
+
+func TestFirstTakeoverKeepsItsDwellTime(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		fixture.takeOverTree(fixture.far, 1)
+		fixture.runFor(10 * time.Second)
+		fixture.takeOverTree(fixture.owner, 2)
+		fixture.requireOwnerAfterSaves(fixture.owner, 2)
+	})
+}
+
+func TestChangeAfterATakeoverKeepsTheDwellTime(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		fixture.takeOverThereAndBack()
+		fixture.owner.runTask(func() { fixture.owner.saveFile(fixture.files[1], true) })
+		fixture.runFor(time.Minute)
+		fixture.takeOverTree(fixture.far, 2)
+		fixture.requireOwnerAfterSaves(fixture.far, 1)
+	})
+}
+
 func TestTakeoverEndsTheSourcesPinsOnlyAboveWhatHasLeft(t *testing.T) {
 	runScenario(t, func(sim *simulation) {
 		sim.startCluster(topology{siteCount: 2, shardCount: 4, oneWayDelay: longOneWayDelay})

@@ -213,7 +213,7 @@ func (takeover *takeover) startRequests(ids []uint64, getBudget func(id uint64) 
 	}
 	for shardIDs := range maps.Values(byShard) {
 		for batch := range slices.Chunk(shardIDs, maxBatchSize) {
-			request := &pb.Takeover{Ancestors: ancestors}
+			request := &pb.Takeover{Ancestors: ancestors, TreeDepth: uint32(slices.Index(takeover.position, takeover.scope.Top) + 1)}
 			for _, id := range batch {
 				request.ByteBudget += getBudget(id)
 			}

@@ -131,6 +131,12 @@ func (tracker *WriteTracker) IsWrittenByOthers(directory uint64, site uint32, no
 	return found && (record.isContended(now) || record.hasOtherWrite(site, now.Add(-BaseDwell)))
 }
 
+// HasOtherWrite reports whether another site than site has written in directory after since, as far as the tracker retains it.
+func (tracker *WriteTracker) HasOtherWrite(directory uint64, site uint32, since clock.Instant) bool {
+	record, found := tracker.directories.Peek(directory)
+	return found && record.hasOtherWrite(site, since)
+}
+
 func (record *writeRecord) addWrite(write Write, now clock.Instant) Pull {
 	if now.Sub(record.lastOtherWrite) > maxSwitchGap {
 		record.switchCount = 0

@@ -44,10 +44,11 @@ func (placer *placer) explainDemand(inode *pb.Inode) string {
 	case !demand.HasWork:
 		return placer.formatSites(demand.Site) + " is the main user of its directory, but only reads it or walks through it"
 	}
-	dwell, reversalCount := placement.GetDwell(inode.LastMove, placer.env.GetWallTime())
+	history := placer.getHistory(inode, demand.Site)
+	dwell, _ := history.GetDwell()
 	explanation := fmt.Sprintf("%s is the main user of its directory, and has worked in it for %s of a waiting time of %s", placer.formatSites(demand.Site),
-		min(demand.Duration, placer.getTimeSinceMove(inode)).Truncate(time.Second), demand.ExtendDwell(dwell).Round(time.Second))
-	if reversalCount > 1 {
+		min(demand.Duration, history.GetAge()).Truncate(time.Second), demand.ExtendDwell(dwell).Round(time.Second))
+	if dwell > placement.BaseDwell {
 		explanation += ", which recent moves have lengthened"
 	}
 	return explanation

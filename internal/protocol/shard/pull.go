@@ -128,7 +128,7 @@ func (placer *placer) waitForPull(id uint64, mutation *pb.Mutation) (finish func
 func (placer *placer) mayDecidePull(id uint64, mutation *pb.Mutation, peer *peer) bool {
 	directory := placer.view.GetHeader(id)
 	write, isDemand := placer.describeWrite(id, mutation, directory.EntryCount)
-	if !isDemand || write.Kind != placement.KindCreate || !placer.mayPull(directory, peer) {
+	if !isDemand || write.Kind != placement.KindCreate || !placer.mayPull(directory, peer, 0) {
 		return false
 	}
 	paidCount := placer.writes.PredictPull(write, placer.env.Now()).PaidCount
@@ -182,12 +182,12 @@ func (placer *placer) selectPulled(peer *peer, write placement.Write, pull place
 	reason := fmt.Sprintf("the site's changes in its directory had cost %d round trips", pull.PaidCount)
 	for _, id := range ids {
 		inode := placer.view.GetInode(id)
-		if !placer.mayPull(inode, peer) {
+		if !placer.mayPull(inode, peer, 0) {
 			continue
 		}
 		byteCount := countTransferBytes(inode, peer.site)
 		if byteCount <= budget && placer.peers.checkSpace(peer.site, byteCount) == nil {
-			candidates = append(candidates, placer.makeCandidate(inode, reason))
+			candidates = append(candidates, placer.getHistory(inode, peer.site).MakeCandidate(id, 0, reason))
 		}
 	}
 	return candidates
@@ -204,7 +204,7 @@ func (placer *placer) listSmallFiles(peer *peer, write placement.Write) (ids []u
 			continue
 		}
 		belongsToJob := !isLibrary && time.Duration(placer.env.GetWallTime()-inode.CtimeNs) < maxJobFileAge
-		if belongsToJob || placer.mayTakeOver(inode, peer) {
+		if belongsToJob || placer.mayTakeOver(inode, peer, 0) {
 			files = append(files, inode)
 		}
 	}
@@ -216,20 +216,24 @@ func (placer *placer) listSmallFiles(peer *peer, write placement.Write) (ids []u
 }
 
 // mayPull reports whether inode, which is nil unless it is owned, may start an automatic move to peer without a period of dominance.
-func (placer *placer) mayPull(inode *pb.Inode, peer *peer) bool {
+// treeDepth is that of a takeover, or 0.
+func (placer *placer) mayPull(inode *pb.Inode, peer *peer, treeDepth uint32) bool {
 	if inode == nil || inode.Id == fragment.RootID || inode.HoldSite != 0 || inode.Seal != nil || state.IsOrphan(inode) {
 		return false
 	}
 	if placer.moves[inode.Id] != nil || placer.backoff.isBackingOff(inode.Id) {
 		return false
 	}
-	return getLender(inode) == peer.site || placement.IsPullable(inode.LastMove, placer.env.GetWallTime())
+	return getLender(inode) == peer.site || placer.getHistory(inode, peer.site).IsPullable(treeDepth)
 }
 
-// makeCandidate returns the automatic move of inode.
-func (placer *placer) makeCandidate(inode *pb.Inode, reason string) *pb.ReleaseCandidate {
-	_, reversalCount := placement.GetDwell(inode.LastMove, placer.env.GetWallTime())
-	return &pb.ReleaseCandidate{Fragment: inode.Id, ReversalCount: reversalCount, Reason: reason}
+// getHistory describes the moves of inode, which may be nil, to site. A new leader knows of no earlier write, which may cost one more move.
+func (placer *placer) getHistory(inode *pb.Inode, site uint32) placement.History {
+	history := placement.History{LastMove: inode.GetLastMove(), WallTimeNs: placer.env.GetWallTime()}
+	if history.LastMove.GetSpeculation() != nil {
+		history.IsSpeculative = !placer.writes.HasOtherWrite(getUsageDirectory(inode), site, placer.env.Now().Add(-history.GetAge()))
+	}
+	return history
 }
 
 // countTransferBytes estimates what crosses the link when inode moves to site.

@@ -39,6 +39,7 @@ func (placer *placer) serveTakeover(request *pb.Message) *pb.Reply {
 		return makeErrno(syscall.EINVAL)
 	}
 	reply, peer := &pb.Reply{Takeover: new(pb.TakeoverResult)}, placer.peers.getPeer(move.DestinationSite)
+	treeDepth := max(move.Takeover.TreeDepth, 1)
 	var small, withExtents []*pb.Inode
 	var acceptedBytes, extentBytes uint64
 	for _, id := range move.Fragments {
@@ -46,7 +47,7 @@ func (placer *placer) serveTakeover(request *pb.Message) *pb.Reply {
 		if inode == nil {
 			reply.Fragments = append(reply.Fragments, id)
 		}
-		if peer == nil || !placer.mayTakeOver(inode, peer) {
+		if peer == nil || !placer.mayTakeOver(inode, peer, treeDepth) {
 			continue
 		}
 		cost := &pb.FragmentCost{Fragment: id, ByteCount: countTransferBytes(inode, peer.site)}
@@ -69,17 +70,17 @@ func (placer *placer) serveTakeover(request *pb.Message) *pb.Reply {
 	if failure := placer.peers.checkSpace(peer.site, acceptedBytes); failure != nil {
 		return failure
 	}
-	placer.startTakeover(peer, small, maxTakeoverAttempts)
+	placer.startTakeover(peer, small, treeDepth, maxTakeoverAttempts)
 	if len(withExtents) > 0 {
 		placer.scheduler.Yield() // The small ones leave in a batch of their own, which waits for no copy.
-		placer.startTakeover(peer, withExtents, maxTakeoverAttempts)
+		placer.startTakeover(peer, withExtents, treeDepth, maxTakeoverAttempts)
 	}
 	return reply
 }
 
-// mayTakeOver reports whether inode, which may be nil, may move to peer before that has changed it.
-func (placer *placer) mayTakeOver(inode *pb.Inode, peer *peer) bool {
-	if !placer.mayPull(inode, peer) {
+// mayTakeOver reports whether inode, which may be nil, may move to peer before that has changed it. treeDepth is as for mayPull.
+func (placer *placer) mayTakeOver(inode *pb.Inode, peer *peer, treeDepth uint32) bool {
+	if !placer.mayPull(inode, peer, treeDepth) {
 		return false
 	}
 	directory, now := getUsageDirectory(inode), placer.env.Now()
@@ -89,11 +90,11 @@ func (placer *placer) mayTakeOver(inode *pb.Inode, peer *peer) bool {
 
 // startTakeover moves inodes, and drops this site's pins as soon as they are unused. Until then, the removal of each of
 // the tree's directories costs a round trip, and a change of its permissions three.
-func (placer *placer) startTakeover(peer *peer, inodes []*pb.Inode, attemptCount int) {
+func (placer *placer) startTakeover(peer *peer, inodes []*pb.Inode, treeDepth uint32, attemptCount int) {
 	var candidates []*pb.ReleaseCandidate
 	pinned := map[uint64][]uint64{}
 	for _, inode := range inodes {
-		candidates = append(candidates, placer.makeCandidate(inode, takeoverReason))
+		candidates = append(candidates, placer.getHistory(inode, peer.site).MakeCandidate(inode.Id, treeDepth, takeoverReason))
 		if fragment.IsDirectory(inode.Id) {
 			pinned[inode.Id] = []uint64{inode.Id}
 			continue
@@ -117,18 +118,18 @@ func (placer *placer) startTakeover(peer *peer, inodes []*pb.Inode, attemptCount
 				remaining = append(remaining, id)
 			}
 		}
-		placer.repeatTakeover(peer, remaining, attemptCount-1)
+		placer.repeatTakeover(peer, remaining, treeDepth, attemptCount-1)
 	})
 }
 
-func (placer *placer) repeatTakeover(peer *peer, ids []uint64, attemptCount int) {
+func (placer *placer) repeatTakeover(peer *peer, ids []uint64, treeDepth uint32, attemptCount int) {
 	var inodes []*pb.Inode
 	for _, id := range ids {
-		if inode := placer.view.GetInode(id); placer.mayTakeOver(inode, peer) {
+		if inode := placer.view.GetInode(id); placer.mayTakeOver(inode, peer, treeDepth) {
 			inodes = append(inodes, inode)
 		}
 	}
 	if len(inodes) > 0 {
-		placer.startTakeover(peer, inodes, attemptCount)
+		placer.startTakeover(peer, inodes, treeDepth, attemptCount)
 	}
 }

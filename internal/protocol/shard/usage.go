@@ -123,8 +123,9 @@ func (placer *placer) followDescendants(directory uint64, site uint32) {
 		return
 	}
 	inode := placer.view.GetInode(directory)
-	dwell, reversalCount := placement.GetDwell(inode.GetLastMove(), placer.env.GetWallTime())
-	if inode.GetPinSites() != 1<<site || inode.HoldSite != 0 || dominance < dwell || placer.getTimeSinceMove(inode) < dwell {
+	history := placer.getHistory(inode, site)
+	dwell, reversalCount := history.GetDwell()
+	if inode.GetPinSites() != 1<<site || inode.HoldSite != 0 || dominance < dwell || history.GetAge() < dwell {
 		return
 	}
 	placer.checkedParents[directory] = true
@@ -138,16 +139,12 @@ func (placer *placer) followDescendants(directory uint64, site uint32) {
 	})
 }
 
-func (placer *placer) getTimeSinceMove(inode *pb.Inode) time.Duration {
-	return time.Duration(placer.env.GetWallTime() - inode.GetLastMove().GetTimeNs()).Abs()
-}
-
 // followDemand moves a directory and its files, as far as this shard owns them and their dwell
 // times have passed, and only if all of those fit. The root stays, because every site depends on it.
 func (placer *placer) followDemand(demand placement.Demand) {
 	var candidates []*pb.ReleaseCandidate
 	var byteCount uint64
-	wallTime, nextCheck := placer.env.GetWallTime(), 2*demand.Duration
+	nextCheck := 2 * demand.Duration
 	reason := fmt.Sprintf("the site dominated the use of its directory for %s", demand.Duration.Round(time.Second))
 	for id := range placer.scanMembers(demand.Directory) {
 		if len(candidates)+len(placer.moves) >= maxMoveCount {
@@ -162,8 +159,9 @@ func (placer *placer) followDemand(demand placement.Demand) {
 		if inode == nil || inode.HoldSite != 0 {
 			continue
 		}
-		dwell, reversalCount := placement.GetDwell(inode.LastMove, wallTime)
-		remaining := demand.ExtendDwell(dwell) - min(demand.Duration, placer.getTimeSinceMove(inode))
+		history := placer.getHistory(inode, demand.Site)
+		dwell, reversalCount := history.GetDwell()
+		remaining := demand.ExtendDwell(dwell) - min(demand.Duration, history.GetAge())
 		if remaining <= 0 {
 			candidates = append(candidates, &pb.ReleaseCandidate{Fragment: id, ReversalCount: reversalCount, Reason: reason})
 			byteCount += countMovedBytes(inode, demand.Site)
@@ -211,8 +209,9 @@ func (placer *placer) moveToWriter(file uint64, site uint32) bool {
 	if inode == nil || peer == nil || inode.HoldSite != 0 || len(inode.Slices) > 0 {
 		return false
 	}
-	dwell, reversalCount := placement.GetDwell(inode.LastMove, placer.env.GetWallTime())
-	if placer.getTimeSinceMove(inode) < dwell {
+	history := placer.getHistory(inode, site)
+	dwell, reversalCount := history.GetDwell()
+	if history.GetAge() < dwell {
 		return false
 	}
 	attempts := placer.handoffs.startMoves(peer, []*pb.ReleaseCandidate{{Fragment: file, ReversalCount: reversalCount, Reason: firstContentReason}})

@@ -86,7 +86,7 @@ func (state *machine) buildMoveRecord(inode *pb.Inode, candidate *pb.ReleaseCand
 		}
 		return nil
 	}
-	record := &pb.MoveRecord{SourceSite: state.site, TimeNs: timeNs, ReversalCount: candidate.ReversalCount, Reason: candidate.Reason}
+	record := &pb.MoveRecord{SourceSite: state.site, TimeNs: timeNs, ReversalCount: candidate.ReversalCount, Reason: candidate.Reason, Speculation: candidate.Speculation}
 	if candidate.StartsLoan {
 		record.IsLoan, record.BeforeLoan, record.LoanId, record.LentVersion = true, Encode(inode.LastMove), candidate.LoanId, inode.Version
 	}

@@ -1555,8 +1555,10 @@ type MoveRecord struct {
 	// before_loan is the encoded MoveRecord that the return restores. No message type may contain itself.
 	BeforeLoan []byte `protobuf:"bytes,6,opt,name=before_loan,json=beforeLoan,proto3" json:"before_loan,omitempty"`
 	// Only the replay of a log of that version sets these.
-	LoanId        uint64 `protobuf:"fixed64,7,opt,name=loan_id,json=loanId,proto3" json:"loan_id,omitempty"`
-	LentVersion   uint64 `protobuf:"varint,8,opt,name=lent_version,json=lentVersion,proto3" json:"lent_version,omitempty"`
+	LoanId      uint64 `protobuf:"fixed64,7,opt,name=loan_id,json=loanId,proto3" json:"loan_id,omitempty"`
+	LentVersion uint64 `protobuf:"varint,8,opt,name=lent_version,json=lentVersion,proto3" json:"lent_version,omitempty"`
+	// speculation is present if the move was a takeover.
+	Speculation   *Speculation `protobuf:"bytes,340,opt,name=speculation,proto3" json:"speculation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1647,6 +1649,68 @@ func (x *MoveRecord) GetLentVersion() uint64 {
 	return 0
 }
 
+func (x *MoveRecord) GetSpeculation() *Speculation {
+	if x != nil {
+		return x.Speculation
+	}
+	return nil
+}
+
+// Speculation describes the move of a fragment that its destination had not changed yet.
+type Speculation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// tree_depth is Takeover.tree_depth, and at least 1.
+	TreeDepth uint32 `protobuf:"varint,1,opt,name=tree_depth,json=treeDepth,proto3" json:"tree_depth,omitempty"`
+	// move_count is the number of consecutive takeovers, this one included, between which the fragment was not changed.
+	MoveCount     uint32 `protobuf:"varint,2,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Speculation) Reset() {
+	*x = Speculation{}
+	mi := &file_fragment_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Speculation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Speculation) ProtoMessage() {}
+
+func (x *Speculation) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Speculation.ProtoReflect.Descriptor instead.
+func (*Speculation) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Speculation) GetTreeDepth() uint32 {
+	if x != nil {
+		return x.TreeDepth
+	}
+	return 0
+}
+
+func (x *Speculation) GetMoveCount() uint32 {
+	if x != nil {
+		return x.MoveCount
+	}
+	return 0
+}
+
 // Pointer is a location of a fragment. Of two pointers, the one with the higher epoch is newer.
 type Pointer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1662,7 +1726,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1738,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1751,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{17}
+	return file_fragment_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Pointer) GetFragment() uint64 {
@@ -1769,7 +1833,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1845,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1858,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{18}
+	return file_fragment_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Operation) GetFragment() uint64 {
@@ -2262,7 +2326,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2338,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2351,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{19}
+	return file_fragment_proto_rawDescGZIP(), []int{20}
 }
 
 type SetAttributes struct {
@@ -2313,7 +2377,7 @@ type SetAttributes struct {
 
 func (x *SetAttributes) Reset() {
 	*x = SetAttributes{}
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2389,7 @@ func (x *SetAttributes) String() string {
 func (*SetAttributes) ProtoMessage() {}
 
 func (x *SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2402,7 @@ func (x *SetAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttributes.ProtoReflect.Descriptor instead.
 func (*SetAttributes) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{20}
+	return file_fragment_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetAttributes) GetMode() uint32 {
@@ -2425,7 +2489,7 @@ type Privileges struct {
 
 func (x *Privileges) Reset() {
 	*x = Privileges{}
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2501,7 @@ func (x *Privileges) String() string {
 func (*Privileges) ProtoMessage() {}
 
 func (x *Privileges) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2514,7 @@ func (x *Privileges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Privileges.ProtoReflect.Descriptor instead.
 func (*Privileges) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{21}
+	return file_fragment_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Privileges) GetSetId() bool {
@@ -2480,7 +2544,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2556,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2569,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{22}
+	return file_fragment_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetXattr) GetName() []byte {
@@ -2556,7 +2620,7 @@ type AcquireWrite struct {
 
 func (x *AcquireWrite) Reset() {
 	*x = AcquireWrite{}
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2632,7 @@ func (x *AcquireWrite) String() string {
 func (*AcquireWrite) ProtoMessage() {}
 
 func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2645,7 @@ func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireWrite.ProtoReflect.Descriptor instead.
 func (*AcquireWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{23}
+	return file_fragment_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AcquireWrite) GetTruncate() bool {
@@ -2645,7 +2709,7 @@ type WriteThrough struct {
 
 func (x *WriteThrough) Reset() {
 	*x = WriteThrough{}
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2721,7 @@ func (x *WriteThrough) String() string {
 func (*WriteThrough) ProtoMessage() {}
 
 func (x *WriteThrough) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2734,7 @@ func (x *WriteThrough) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteThrough.ProtoReflect.Descriptor instead.
 func (*WriteThrough) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{24}
+	return file_fragment_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WriteThrough) GetData() []byte {
@@ -2734,7 +2798,7 @@ type CommitWrite struct {
 
 func (x *CommitWrite) Reset() {
 	*x = CommitWrite{}
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2810,7 @@ func (x *CommitWrite) String() string {
 func (*CommitWrite) ProtoMessage() {}
 
 func (x *CommitWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2823,7 @@ func (x *CommitWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitWrite.ProtoReflect.Descriptor instead.
 func (*CommitWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{25}
+	return file_fragment_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CommitWrite) GetFence() uint64 {
@@ -2819,7 +2883,7 @@ type ContentChange struct {
 
 func (x *ContentChange) Reset() {
 	*x = ContentChange{}
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2895,7 @@ func (x *ContentChange) String() string {
 func (*ContentChange) ProtoMessage() {}
 
 func (x *ContentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2908,7 @@ func (x *ContentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChange.ProtoReflect.Descriptor instead.
 func (*ContentChange) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{26}
+	return file_fragment_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ContentChange) GetTruncateSize() uint64 {
@@ -2908,7 +2972,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +2984,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +2997,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{27}
+	return file_fragment_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Quota) GetByteLimit() uint64 {
@@ -2959,7 +3023,7 @@ type SetHold struct {
 
 func (x *SetHold) Reset() {
 	*x = SetHold{}
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3035,7 @@ func (x *SetHold) String() string {
 func (*SetHold) ProtoMessage() {}
 
 func (x *SetHold) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3048,7 @@ func (x *SetHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHold.ProtoReflect.Descriptor instead.
 func (*SetHold) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{28}
+	return file_fragment_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetHold) GetSite() uint32 {
@@ -3008,7 +3072,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3084,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3097,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{29}
+	return file_fragment_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateInode) GetInode() *Inode {
@@ -3082,7 +3146,7 @@ type SetEntry struct {
 
 func (x *SetEntry) Reset() {
 	*x = SetEntry{}
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3158,7 @@ func (x *SetEntry) String() string {
 func (*SetEntry) ProtoMessage() {}
 
 func (x *SetEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3171,7 @@ func (x *SetEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEntry.ProtoReflect.Descriptor instead.
 func (*SetEntry) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{30}
+	return file_fragment_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetEntry) GetEntry() *Entry {
@@ -3162,7 +3226,7 @@ type ChangeLink struct {
 
 func (x *ChangeLink) Reset() {
 	*x = ChangeLink{}
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3238,7 @@ func (x *ChangeLink) String() string {
 func (*ChangeLink) ProtoMessage() {}
 
 func (x *ChangeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3251,7 @@ func (x *ChangeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLink.ProtoReflect.Descriptor instead.
 func (*ChangeLink) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{31}
+	return file_fragment_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangeLink) GetRemoved() *ParentLink {
@@ -3237,7 +3301,7 @@ type PublishDraft struct {
 
 func (x *PublishDraft) Reset() {
 	*x = PublishDraft{}
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3313,7 @@ func (x *PublishDraft) String() string {
 func (*PublishDraft) ProtoMessage() {}
 
 func (x *PublishDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3326,7 @@ func (x *PublishDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDraft.ProtoReflect.Descriptor instead.
 func (*PublishDraft) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{32}
+	return file_fragment_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PublishDraft) GetLink() *ParentLink {
@@ -3291,7 +3355,7 @@ type SetCopies struct {
 
 func (x *SetCopies) Reset() {
 	*x = SetCopies{}
-	mi := &file_fragment_proto_msgTypes[33]
+	mi := &file_fragment_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3367,7 @@ func (x *SetCopies) String() string {
 func (*SetCopies) ProtoMessage() {}
 
 func (x *SetCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[33]
+	mi := &file_fragment_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3380,7 @@ func (x *SetCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCopies.ProtoReflect.Descriptor instead.
 func (*SetCopies) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{33}
+	return file_fragment_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetCopies) GetCopySites() uint32 {
@@ -3349,7 +3413,7 @@ type CheckCreation struct {
 
 func (x *CheckCreation) Reset() {
 	*x = CheckCreation{}
-	mi := &file_fragment_proto_msgTypes[34]
+	mi := &file_fragment_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3425,7 @@ func (x *CheckCreation) String() string {
 func (*CheckCreation) ProtoMessage() {}
 
 func (x *CheckCreation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[34]
+	mi := &file_fragment_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3438,7 @@ func (x *CheckCreation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCreation.ProtoReflect.Descriptor instead.
 func (*CheckCreation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{34}
+	return file_fragment_proto_rawDescGZIP(), []int{35}
 }
 
 // CheckParent fails unless the directory's parent is parent. As an intent, it locks that link.
@@ -3387,7 +3451,7 @@ type CheckParent struct {
 
 func (x *CheckParent) Reset() {
 	*x = CheckParent{}
-	mi := &file_fragment_proto_msgTypes[35]
+	mi := &file_fragment_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3463,7 @@ func (x *CheckParent) String() string {
 func (*CheckParent) ProtoMessage() {}
 
 func (x *CheckParent) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[35]
+	mi := &file_fragment_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3476,7 @@ func (x *CheckParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckParent.ProtoReflect.Descriptor instead.
 func (*CheckParent) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{35}
+	return file_fragment_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CheckParent) GetParent() uint64 {
@@ -3432,7 +3496,7 @@ type FenceMount struct {
 
 func (x *FenceMount) Reset() {
 	*x = FenceMount{}
-	mi := &file_fragment_proto_msgTypes[36]
+	mi := &file_fragment_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3508,7 @@ func (x *FenceMount) String() string {
 func (*FenceMount) ProtoMessage() {}
 
 func (x *FenceMount) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[36]
+	mi := &file_fragment_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3521,7 @@ func (x *FenceMount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceMount.ProtoReflect.Descriptor instead.
 func (*FenceMount) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{36}
+	return file_fragment_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FenceMount) GetMount() uint64 {
@@ -3479,7 +3543,7 @@ type SetPin struct {
 
 func (x *SetPin) Reset() {
 	*x = SetPin{}
-	mi := &file_fragment_proto_msgTypes[37]
+	mi := &file_fragment_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3555,7 @@ func (x *SetPin) String() string {
 func (*SetPin) ProtoMessage() {}
 
 func (x *SetPin) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[37]
+	mi := &file_fragment_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3568,7 @@ func (x *SetPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPin.ProtoReflect.Descriptor instead.
 func (*SetPin) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{37}
+	return file_fragment_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetPin) GetSite() uint32 {
@@ -3540,7 +3604,7 @@ type AdoptExtents struct {
 
 func (x *AdoptExtents) Reset() {
 	*x = AdoptExtents{}
-	mi := &file_fragment_proto_msgTypes[38]
+	mi := &file_fragment_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3616,7 @@ func (x *AdoptExtents) String() string {
 func (*AdoptExtents) ProtoMessage() {}
 
 func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[38]
+	mi := &file_fragment_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3629,7 @@ func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptExtents.ProtoReflect.Descriptor instead.
 func (*AdoptExtents) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{38}
+	return file_fragment_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AdoptExtents) GetExtents() []*Extent {
@@ -3598,7 +3662,7 @@ type ReplaceSlices struct {
 
 func (x *ReplaceSlices) Reset() {
 	*x = ReplaceSlices{}
-	mi := &file_fragment_proto_msgTypes[39]
+	mi := &file_fragment_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3674,7 @@ func (x *ReplaceSlices) String() string {
 func (*ReplaceSlices) ProtoMessage() {}
 
 func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[39]
+	mi := &file_fragment_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3687,7 @@ func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceSlices.ProtoReflect.Descriptor instead.
 func (*ReplaceSlices) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{39}
+	return file_fragment_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplaceSlices) GetSources() []*Slice {
@@ -3656,7 +3720,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_fragment_proto_msgTypes[40]
+	mi := &file_fragment_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3732,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[40]
+	mi := &file_fragment_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3745,7 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{40}
+	return file_fragment_proto_rawDescGZIP(), []int{41}
 }
 
 var File_fragment_proto protoreflect.FileDescriptor
@@ -3827,7 +3891,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x05locks\x18\x02 \x03(\v2\f.roamfs.LockR\x05locks\"G\n" +
 	"\x14RevokeLockDelegation\x12/\n" +
 	"\x14is_under_write_lease\x18\x01 \x01(\bR\x11isUnderWriteLease\"\x17\n" +
-	"\x15RestoreLockDelegation\"\xfb\x01\n" +
+	"\x15RestoreLockDelegation\"\xb3\x02\n" +
 	"\n" +
 	"MoveRecord\x12\x1f\n" +
 	"\vsource_site\x18\x01 \x01(\rR\n" +
@@ -3839,7 +3903,13 @@ const file_fragment_proto_rawDesc = "" +
 	"\vbefore_loan\x18\x06 \x01(\fR\n" +
 	"beforeLoan\x12\x17\n" +
 	"\aloan_id\x18\a \x01(\x06R\x06loanId\x12!\n" +
-	"\flent_version\x18\b \x01(\x04R\vlentVersion\"p\n" +
+	"\flent_version\x18\b \x01(\x04R\vlentVersion\x126\n" +
+	"\vspeculation\x18\xd4\x02 \x01(\v2\x13.roamfs.SpeculationR\vspeculation\"K\n" +
+	"\vSpeculation\x12\x1d\n" +
+	"\n" +
+	"tree_depth\x18\x01 \x01(\rR\ttreeDepth\x12\x1d\n" +
+	"\n" +
+	"move_count\x18\x02 \x01(\rR\tmoveCount\"p\n" +
 	"\aPointer\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
@@ -4018,7 +4088,7 @@ func file_fragment_proto_rawDescGZIP() []byte {
 }
 
 var file_fragment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_fragment_proto_goTypes = []any{
 	(LockType)(0),                 // 0: roamfs.LockType
 	(*Inode)(nil),                 // 1: roamfs.Inode
@@ -4038,34 +4108,35 @@ var file_fragment_proto_goTypes = []any{
 	(*RevokeLockDelegation)(nil),  // 15: roamfs.RevokeLockDelegation
 	(*RestoreLockDelegation)(nil), // 16: roamfs.RestoreLockDelegation
 	(*MoveRecord)(nil),            // 17: roamfs.MoveRecord
-	(*Pointer)(nil),               // 18: roamfs.Pointer
-	(*Operation)(nil),             // 19: roamfs.Operation
-	(*Settle)(nil),                // 20: roamfs.Settle
-	(*SetAttributes)(nil),         // 21: roamfs.SetAttributes
-	(*Privileges)(nil),            // 22: roamfs.Privileges
-	(*SetXattr)(nil),              // 23: roamfs.SetXattr
-	(*AcquireWrite)(nil),          // 24: roamfs.AcquireWrite
-	(*WriteThrough)(nil),          // 25: roamfs.WriteThrough
-	(*CommitWrite)(nil),           // 26: roamfs.CommitWrite
-	(*ContentChange)(nil),         // 27: roamfs.ContentChange
-	(*Quota)(nil),                 // 28: roamfs.Quota
-	(*SetHold)(nil),               // 29: roamfs.SetHold
-	(*CreateInode)(nil),           // 30: roamfs.CreateInode
-	(*SetEntry)(nil),              // 31: roamfs.SetEntry
-	(*ChangeLink)(nil),            // 32: roamfs.ChangeLink
-	(*PublishDraft)(nil),          // 33: roamfs.PublishDraft
-	(*SetCopies)(nil),             // 34: roamfs.SetCopies
-	(*CheckCreation)(nil),         // 35: roamfs.CheckCreation
-	(*CheckParent)(nil),           // 36: roamfs.CheckParent
-	(*FenceMount)(nil),            // 37: roamfs.FenceMount
-	(*SetPin)(nil),                // 38: roamfs.SetPin
-	(*AdoptExtents)(nil),          // 39: roamfs.AdoptExtents
-	(*ReplaceSlices)(nil),         // 40: roamfs.ReplaceSlices
-	(*Purge)(nil),                 // 41: roamfs.Purge
-	(*Protection)(nil),            // 42: roamfs.Protection
-	(*ScheduledSnapshot)(nil),     // 43: roamfs.ScheduledSnapshot
-	(*AccessGuard)(nil),           // 44: roamfs.AccessGuard
-	(*SetProtection)(nil),         // 45: roamfs.SetProtection
+	(*Speculation)(nil),           // 18: roamfs.Speculation
+	(*Pointer)(nil),               // 19: roamfs.Pointer
+	(*Operation)(nil),             // 20: roamfs.Operation
+	(*Settle)(nil),                // 21: roamfs.Settle
+	(*SetAttributes)(nil),         // 22: roamfs.SetAttributes
+	(*Privileges)(nil),            // 23: roamfs.Privileges
+	(*SetXattr)(nil),              // 24: roamfs.SetXattr
+	(*AcquireWrite)(nil),          // 25: roamfs.AcquireWrite
+	(*WriteThrough)(nil),          // 26: roamfs.WriteThrough
+	(*CommitWrite)(nil),           // 27: roamfs.CommitWrite
+	(*ContentChange)(nil),         // 28: roamfs.ContentChange
+	(*Quota)(nil),                 // 29: roamfs.Quota
+	(*SetHold)(nil),               // 30: roamfs.SetHold
+	(*CreateInode)(nil),           // 31: roamfs.CreateInode
+	(*SetEntry)(nil),              // 32: roamfs.SetEntry
+	(*ChangeLink)(nil),            // 33: roamfs.ChangeLink
+	(*PublishDraft)(nil),          // 34: roamfs.PublishDraft
+	(*SetCopies)(nil),             // 35: roamfs.SetCopies
+	(*CheckCreation)(nil),         // 36: roamfs.CheckCreation
+	(*CheckParent)(nil),           // 37: roamfs.CheckParent
+	(*FenceMount)(nil),            // 38: roamfs.FenceMount
+	(*SetPin)(nil),                // 39: roamfs.SetPin
+	(*AdoptExtents)(nil),          // 40: roamfs.AdoptExtents
+	(*ReplaceSlices)(nil),         // 41: roamfs.ReplaceSlices
+	(*Purge)(nil),                 // 42: roamfs.Purge
+	(*Protection)(nil),            // 43: roamfs.Protection
+	(*ScheduledSnapshot)(nil),     // 44: roamfs.ScheduledSnapshot
+	(*AccessGuard)(nil),           // 45: roamfs.AccessGuard
+	(*SetProtection)(nil),         // 46: roamfs.SetProtection
 }
 var file_fragment_proto_depIdxs = []int32{
 	6,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
@@ -4076,63 +4147,64 @@ var file_fragment_proto_depIdxs = []int32{
 	17, // 5: roamfs.Inode.last_move:type_name -> roamfs.MoveRecord
 	3,  // 6: roamfs.Inode.seal:type_name -> roamfs.Seal
 	5,  // 7: roamfs.Inode.freeze:type_name -> roamfs.Freeze
-	42, // 8: roamfs.Inode.protection:type_name -> roamfs.Protection
+	43, // 8: roamfs.Inode.protection:type_name -> roamfs.Protection
 	2,  // 9: roamfs.Inode.foreign_trash:type_name -> roamfs.TrashKey
-	28, // 10: roamfs.Inode.quota:type_name -> roamfs.Quota
+	29, // 10: roamfs.Inode.quota:type_name -> roamfs.Quota
 	9,  // 11: roamfs.Seal.manifest_extents:type_name -> roamfs.Extent
 	4,  // 12: roamfs.Seal.shares:type_name -> roamfs.SealShare
-	43, // 13: roamfs.Seal.scheduled:type_name -> roamfs.ScheduledSnapshot
-	44, // 14: roamfs.Seal.guard:type_name -> roamfs.AccessGuard
+	44, // 13: roamfs.Seal.scheduled:type_name -> roamfs.ScheduledSnapshot
+	45, // 14: roamfs.Seal.guard:type_name -> roamfs.AccessGuard
 	9,  // 15: roamfs.Slice.extent:type_name -> roamfs.Extent
 	10, // 16: roamfs.SlicePatch.slices:type_name -> roamfs.Slice
 	0,  // 17: roamfs.Lock.type:type_name -> roamfs.LockType
 	13, // 18: roamfs.CommitLocks.locks:type_name -> roamfs.Lock
-	21, // 19: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
-	23, // 20: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
-	24, // 21: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
-	26, // 22: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
-	13, // 23: roamfs.Operation.set_lock:type_name -> roamfs.Lock
-	29, // 24: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
-	28, // 25: roamfs.Operation.set_quota:type_name -> roamfs.Quota
-	34, // 26: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
-	45, // 27: roamfs.Operation.set_protection:type_name -> roamfs.SetProtection
-	25, // 28: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
-	20, // 29: roamfs.Operation.settle:type_name -> roamfs.Settle
-	14, // 30: roamfs.Operation.commit_locks:type_name -> roamfs.CommitLocks
-	30, // 31: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	31, // 32: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	32, // 33: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	36, // 34: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	37, // 35: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	38, // 36: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	39, // 37: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	41, // 38: roamfs.Operation.purge:type_name -> roamfs.Purge
-	40, // 39: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	33, // 40: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
-	15, // 41: roamfs.Operation.revoke_lock_delegation:type_name -> roamfs.RevokeLockDelegation
-	16, // 42: roamfs.Operation.restore_lock_delegation:type_name -> roamfs.RestoreLockDelegation
-	35, // 43: roamfs.Operation.check_creation:type_name -> roamfs.CheckCreation
-	22, // 44: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
-	22, // 45: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
-	22, // 46: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
-	9,  // 47: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
-	27, // 48: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	10, // 49: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	10, // 50: roamfs.ContentChange.holes:type_name -> roamfs.Slice
-	1,  // 51: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	7,  // 52: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	6,  // 53: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	6,  // 54: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	6,  // 55: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
-	3,  // 56: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
-	9,  // 57: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	10, // 58: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	9,  // 59: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	18, // 19: roamfs.MoveRecord.speculation:type_name -> roamfs.Speculation
+	22, // 20: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
+	24, // 21: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
+	25, // 22: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
+	27, // 23: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
+	13, // 24: roamfs.Operation.set_lock:type_name -> roamfs.Lock
+	30, // 25: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
+	29, // 26: roamfs.Operation.set_quota:type_name -> roamfs.Quota
+	35, // 27: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
+	46, // 28: roamfs.Operation.set_protection:type_name -> roamfs.SetProtection
+	26, // 29: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
+	21, // 30: roamfs.Operation.settle:type_name -> roamfs.Settle
+	14, // 31: roamfs.Operation.commit_locks:type_name -> roamfs.CommitLocks
+	31, // 32: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	32, // 33: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	33, // 34: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	37, // 35: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	38, // 36: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	39, // 37: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	40, // 38: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	42, // 39: roamfs.Operation.purge:type_name -> roamfs.Purge
+	41, // 40: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	34, // 41: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
+	15, // 42: roamfs.Operation.revoke_lock_delegation:type_name -> roamfs.RevokeLockDelegation
+	16, // 43: roamfs.Operation.restore_lock_delegation:type_name -> roamfs.RestoreLockDelegation
+	36, // 44: roamfs.Operation.check_creation:type_name -> roamfs.CheckCreation
+	23, // 45: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	23, // 46: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	23, // 47: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
+	9,  // 48: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
+	28, // 49: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	10, // 50: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	10, // 51: roamfs.ContentChange.holes:type_name -> roamfs.Slice
+	1,  // 52: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	7,  // 53: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	6,  // 54: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	6,  // 55: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	6,  // 56: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
+	3,  // 57: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
+	9,  // 58: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	10, // 59: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	9,  // 60: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -4141,7 +4213,7 @@ func file_fragment_proto_init() {
 		return
 	}
 	file_protection_proto_init()
-	file_fragment_proto_msgTypes[18].OneofWrappers = []any{
+	file_fragment_proto_msgTypes[19].OneofWrappers = []any{
 		(*Operation_SetAttributes)(nil),
 		(*Operation_SetXattr)(nil),
 		(*Operation_AcquireWrite)(nil),
@@ -4169,16 +4241,16 @@ func file_fragment_proto_init() {
 		(*Operation_DetachSites)(nil),
 		(*Operation_CheckCreation)(nil),
 	}
-	file_fragment_proto_msgTypes[20].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[24].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[26].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[21].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[25].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4369,7 +4369,9 @@ type Takeover struct {
 	// byte_budget bounds the bytes of the extents that move.
 	ByteBudget uint64 `protobuf:"varint,1,opt,name=byte_budget,json=byteBudget,proto3" json:"byte_budget,omitempty"`
 	// ancestors, if not empty, is the path of the tree. The sender's site pins these directories at once.
-	Ancestors     []uint64 `protobuf:"fixed64,2,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Ancestors []uint64 `protobuf:"fixed64,2,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// tree_depth is the number of components in the path of the tree's top directory.
+	TreeDepth     uint32 `protobuf:"varint,340,opt,name=tree_depth,json=treeDepth,proto3" json:"tree_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4416,6 +4418,13 @@ func (x *Takeover) GetAncestors() []uint64 {
 		return x.Ancestors
 	}
 	return nil
+}
+
+func (x *Takeover) GetTreeDepth() uint32 {
+	if x != nil {
+		return x.TreeDepth
+	}
+	return 0
 }
 
 // TakeoverResult has the fragments of a Takeover that the answering site owns and does not keep.
@@ -6068,11 +6077,13 @@ const file_message_proto_rawDesc = "" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12,\n" +
-	"\btakeover\x18d \x01(\v2\x10.roamfs.TakeoverR\btakeoverJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"I\n" +
+	"\btakeover\x18d \x01(\v2\x10.roamfs.TakeoverR\btakeoverJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"i\n" +
 	"\bTakeover\x12\x1f\n" +
 	"\vbyte_budget\x18\x01 \x01(\x04R\n" +
 	"byteBudget\x12\x1c\n" +
-	"\tancestors\x18\x02 \x03(\x06R\tancestors\"t\n" +
+	"\tancestors\x18\x02 \x03(\x06R\tancestors\x12\x1e\n" +
+	"\n" +
+	"tree_depth\x18\xd4\x02 \x01(\rR\ttreeDepth\"t\n" +
 	"\x0eTakeoverResult\x120\n" +
 	"\baccepted\x18\x01 \x03(\v2\x14.roamfs.FragmentCostR\baccepted\x120\n" +
 	"\bdeferred\x18\x02 \x03(\v2\x14.roamfs.FragmentCostR\bdeferred\"I\n" +

@@ -1488,6 +1488,7 @@ func (m *Takeover) CloneVT() *Takeover {
 	}
 	r := new(Takeover)
 	r.ByteBudget = m.ByteBudget
+	r.TreeDepth = m.TreeDepth
 	if rhs := m.Ancestors; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -6454,6 +6455,13 @@ func (m *Takeover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TreeDepth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TreeDepth))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Ancestors) > 0 {
 		for iNdEx := len(m.Ancestors) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -9517,6 +9525,9 @@ func (m *Takeover) SizeVT() (n int) {
 	}
 	if len(m.Ancestors) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Ancestors)*8)) + len(m.Ancestors)*8
+	}
+	if m.TreeDepth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TreeDepth))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19597,6 +19608,25 @@ func (m *Takeover) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ancestors", wireType)
+			}
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TreeDepth", wireType)
+			}
+			m.TreeDepth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TreeDepth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -31755,6 +31785,25 @@ func (m *Takeover) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ancestors", wireType)
+			}
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TreeDepth", wireType)
+			}
+			m.TreeDepth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TreeDepth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -1580,7 +1580,9 @@ type ReleaseCandidate struct {
 	// entry_delta, if present, states that the destination has a copy of the directory's entries.
 	EntryDelta *EntryDelta `protobuf:"bytes,120,opt,name=entry_delta,json=entryDelta,proto3" json:"entry_delta,omitempty"`
 	// silent_mounts do not answer. Their locks, and their write lease on a file, move with the fragment instead of blocking it.
-	SilentMounts  []uint64 `protobuf:"fixed64,9,rep,packed,name=silent_mounts,json=silentMounts,proto3" json:"silent_mounts,omitempty"`
+	SilentMounts []uint64 `protobuf:"fixed64,9,rep,packed,name=silent_mounts,json=silentMounts,proto3" json:"silent_mounts,omitempty"`
+	// speculation becomes MoveRecord.speculation.
+	Speculation   *Speculation `protobuf:"bytes,340,opt,name=speculation,proto3" json:"speculation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1681,6 +1683,13 @@ func (x *ReleaseCandidate) GetEntryDelta() *EntryDelta {
 func (x *ReleaseCandidate) GetSilentMounts() []uint64 {
 	if x != nil {
 		return x.SilentMounts
+	}
+	return nil
+}
+
+func (x *ReleaseCandidate) GetSpeculation() *Speculation {
+	if x != nil {
+		return x.Speculation
 	}
 	return nil
 }
@@ -2288,7 +2297,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"candidates\x18\x02 \x03(\v2\x18.roamfs.ReleaseCandidateR\n" +
 	"candidates\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\xdc\x02\n" +
+	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\x94\x03\n" +
 	"\x10ReleaseCandidate\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
@@ -2301,7 +2310,8 @@ const file_state_proto_rawDesc = "" +
 	"\aloan_id\x18\b \x01(\x06R\x06loanId\x123\n" +
 	"\ventry_delta\x18x \x01(\v2\x12.roamfs.EntryDeltaR\n" +
 	"entryDelta\x12#\n" +
-	"\rsilent_mounts\x18\t \x03(\x06R\fsilentMounts\"X\n" +
+	"\rsilent_mounts\x18\t \x03(\x06R\fsilentMounts\x126\n" +
+	"\vspeculation\x18\xd4\x02 \x01(\v2\x13.roamfs.SpeculationR\vspeculation\"X\n" +
 	"\n" +
 	"EntryDelta\x12!\n" +
 	"\fdata_version\x18\x01 \x01(\x04R\vdataVersion\x12'\n" +
@@ -2403,8 +2413,9 @@ var file_state_proto_goTypes = []any{
 	(*Abandoned)(nil),            // 47: roamfs.Abandoned
 	(Code)(0),                    // 48: roamfs.Code
 	(*Extent)(nil),               // 49: roamfs.Extent
-	(*Entry)(nil),                // 50: roamfs.Entry
-	(*Deliver)(nil),              // 51: roamfs.Deliver
+	(*Speculation)(nil),          // 50: roamfs.Speculation
+	(*Entry)(nil),                // 51: roamfs.Entry
+	(*Deliver)(nil),              // 52: roamfs.Deliver
 }
 var file_state_proto_depIdxs = []int32{
 	10, // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
@@ -2458,17 +2469,18 @@ var file_state_proto_depIdxs = []int32{
 	18, // 48: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
 	49, // 49: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
 	19, // 50: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
-	50, // 51: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
-	51, // 52: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	37, // 53: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	25, // 54: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
-	30, // 55: roamfs.Pin.inode:type_name -> roamfs.Inode
-	30, // 56: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	50, // 51: roamfs.ReleaseCandidate.speculation:type_name -> roamfs.Speculation
+	51, // 52: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
+	52, // 53: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	37, // 54: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	25, // 55: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
+	30, // 56: roamfs.Pin.inode:type_name -> roamfs.Inode
+	30, // 57: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

@@ -696,6 +696,7 @@ func (m *ReleaseCandidate) CloneVT() *ReleaseCandidate {
 	r.EndsLoan = m.EndsLoan
 	r.LoanId = m.LoanId
 	r.EntryDelta = m.EntryDelta.CloneVT()
+	r.Speculation = m.Speculation.CloneVT()
 	if rhs := m.Staged; rhs != nil {
 		tmpContainer := make([]*Extent, len(rhs))
 		for k, v := range rhs {
@@ -2649,6 +2650,18 @@ func (m *ReleaseCandidate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Speculation != nil {
+		size, err := m.Speculation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.EntryDelta != nil {
 		size, err := m.EntryDelta.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3977,6 +3990,10 @@ func (m *ReleaseCandidate) SizeVT() (n int) {
 	}
 	if m.EntryDelta != nil {
 		l = m.EntryDelta.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Speculation != nil {
+		l = m.Speculation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7819,6 +7836,42 @@ func (m *ReleaseCandidate) UnmarshalVT(dAtA []byte) error {
 				m.EntryDelta = &EntryDelta{}
 			}
 			if err := m.EntryDelta.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 340:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Speculation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Speculation == nil {
+				m.Speculation = &Speculation{}
+			}
+			if err := m.Speculation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12485,6 +12538,42 @@ func (m *ReleaseCandidate) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.EntryDelta = &EntryDelta{}
 			}
 			if err := m.EntryDelta.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 340:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Speculation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Speculation == nil {
+				m.Speculation = &Speculation{}
+			}
+			if err := m.Speculation.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
