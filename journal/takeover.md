@@ -105,9 +105,11 @@ set that both sites used at once to follow the remaining site. About 90 s means 
 | Before | 0.91 to 0.98 | 16,474 and 20,521 | 0 and 0 | 27 and 22 |
 | Each unused takeover yields after 5 s | 0.12 to 0.18 | 20,348 and 21,046 | 3 and 3 | 92 and 89 |
 | The same, but pulls and takeovers wait 20 s after a first move | 0.16 to 0.25 | 19,385 and 20,538 | 1,261 and 1,529 | 91 and 91 |
-| A first move is treated wholly as before (chosen) | not measured | not measured | not measured | not measured |
+| A first move is treated wholly as before (chosen) | 0.07 to 0.14 | 20,489 and 20,748 | 10 and 2 | 94 and 53 |
 
 The third row settled while the farm's test saturated the same cores, so its late handoffs may be due to that.
+I blamed the last column on the early yield, and narrowed the rule twice for it. The chosen rule decides as before until a fragment has moved twice, and still had 94 s.
+So the load on the cores may be the cause instead. These runs do not separate the two, and the second row may have been good enough.
 
 | Not built | Why |
 |---|---|
