@@ -75,3 +75,16 @@ A load's main thread ran for 6.6 s and waited for a core for 5.6 s, of a mean of
 
 **The last ones** were those whose loads went on. The last tenth ended their loads after 117 s, against 74 s for all, and ten of the 15 surviving machines with a correct load were among them. The early ones had failed.
 Once the loads had ended, the directory took at most 310 frames a second, of 500 that were offered.
+
+## Runs between
+
+Single runs, on VMs that differed each time, so the rows do not give each change's own gain. Each ended with all confirmed saves read back, and a clean `fsck`. From here on, the storage nodes were restarted after the shot's first load.
+
+| Code | Machines per VM | Loads: 50%, 90%, last | Failed loads, frames | Job | What limited it |
+|---|---|---|---|---|---|
+| `92dd5f1d`: the [send gate](send-gate.md), and few repetitions of pending loads | 20 | 125, 145, 168 s | 2, 0 | 189 s | Nodes built 30 GB of responses before they could send them, and a single `open` waited 58 s behind those. Then the VMs' cores: a mount took 30 CPU seconds. |
+| That, with the [pacer's change](wan-pacing.md#an-overloaded-gateway) | 20 | 142, 174, 210 s | 762, 15 | Stopped at 219 s | The same. Two nodes with common shards also stalled for 3 s each, while they lost 40 to 65% of their time to their hosts. One had grown to over 5 GB. All but 67 of 2,713 refusals were in their common shards. |
+| `96ebca5b` with that change: equal reads share a buffer, and mounts poll less | 8 | 90, 94, 116 s | 1, 0 | 140 s | Nodes stayed at 1.1 GB. For 25 s the pacer held the link at 1 to 14 MB/s. From second 45 to 75, all machines waited for the slowest node. |
+
+**Wrong guesses.** I sized the farm's VMs for the 2.3 CPU seconds that a load takes from a local disk. Through a mount it took 40 on those VMs, so 20 machines on 8 cores measured the VMs. The later runs give each machine one core.
+The earlier launch with Go clients had pointed at the nodes' bytes. Those clients replay no working set, so they never showed the flood of heartbeats.
