@@ -88,3 +88,78 @@ Single runs, on VMs that differed each time, so the rows do not give each change
 
 **Wrong guesses.** I sized the farm's VMs for the 2.3 CPU seconds that a load takes from a local disk. Through a mount it took 40 on those VMs, so 20 machines on 8 cores measured the VMs. The later runs give each machine one core.
 The earlier launch with Go clients had pointed at the nodes' bytes. Those clients replay no working set, so they never showed the flood of heartbeats.
+
+## Last run: `709b94e8`
+
+The 1,000 machines ran on 125 VMs, so each had one core. Measured again on these VMs: 7.1 GB/s from the nodes, 3.2 GB/s to them, 3.9 GB/s of disks, `fsync` in 0.6 to 1.1 ms, a round trip of 2.1 ms,
+the link at 129 MB/s, and 3.6 s for eight loads at once from a VM's disk. So the load needs **8.6 s**, and the job **28.7 s**.
+
+**The job took 108 s, which is 3.8 times the limit, and ten of 1,000 loads failed.** Without the 20 s of rendering, it is ten times the limit. No save failed. All 10,000 frames and 9,978 confirmed log lines were read back, and `fsck` found nothing.
+The last row of the table above had nearly the same code and took 140 s, so single runs on these VMs differ by a third.
+
+| Phase, in seconds from the start | 50% | 90% | Last | Failed |
+|---|---|---|---|---|
+| Mounted | 0.4 | 0.5 | 1.0 | 0 |
+| Loaded | 60 | 73 | 85 | 10 of 1,000 |
+| First frame saved | 63 | 76 | 87 | 0 |
+| All own frames saved | 87 | 95 | 108 | 0 |
+| Vanished | 77 | 83 | 89 | |
+| A vanished machine's frames saved | 90 | 98 | 104 | 0 |
+
+| Single request | p50 | p99 | Slowest |
+|---|---|---|---|
+| `open`, `stat`, `read` of the load | 0.078, 0.003, 0.022 ms | 3.1, 0.44, 0.56 ms | 4.6, 8.1, 11 s |
+| A frame's `open`, `close`, `rename` | 23, 37, 17 ms | 5.2, 0.52, 3.4 s | 6.9, 1.4, 5.3 s |
+| A log's `fsync` | 8 ms | 0.10 s | 0.28 s |
+| Opening a vanished machine's log | 3.0 s | 3.4 s | 4.5 s |
+
+| Share of the cores until 90% had saved all | Client VMs | Storage nodes |
+|---|---|---|
+| Computing | 11% the programs, 21% the mounts | 24% |
+| Sending and receiving: the tunnel and kernel threads | 3% | 14% |
+| Idle with I/O pending | 0% | 3%; the disk was busy 36% of the time |
+| Taken by the VM's host | 6% | 8% |
+| Idle | 59% | 46% |
+
+**The machines mostly waited.** A load's main thread ran for 5.1 s and waited for a core for 4.0 s, of a mean of 62 s. Of the calls that waited in a mount, 82% waited for file data from a node, and 17% for metadata.
+
+| Seconds | What the loads waited for |
+|---|---|
+| 0 to 30 | All nodes' backlogs. Each node sent 235 MB/s, a third of plain TCP, on a VM that was two thirds busy. A mount receives 108 MB to read 61, and has up to 500 reads of its replay pending. |
+| 30 to 50 | The slowest nodes. By second 40, seven of the ten were nearly idle. One lost 25% of its time to its host, and sent 70 MB/s until 90% had loaded, against about 160 for the others. |
+| 50 to 70 | Metadata again. At seconds 48 and 50, two of the nodes that had a backlog were degraded, for their round trips and scheduling delay. Their shards' new leaders ended the leases, and all mounts fetched those again. |
+
+**The failures** were 61 refusals at 11 mounts, all for a leader that had not answered for 4 s. No leader stepped down. One node was among the replicas in 56 of them, and lost up to 35% of its time to its host then. Why only those mounts heard nothing is not established.
+
+**The last ones** had loaded late: after 76 s, against 63 s for all. They were spread over 40 VMs, and their saves were faster than the others'. The three last VMs had lost 14 to 33% of their time to their hosts.
+
+**The saves' p99** has two causes. 293 of the 854 calls over 2 s were on a successor, whose other thread [held the kernel's lock on the directory](farm-directory.md) while it opened the vanished machine's log.
+The other 561 all began between seconds 62 and 66, when the first machines vanished and a degraded node recovered. That was not traced. Otherwise the directory took 370 frames a second.
+
+## Past the main job
+
+The same VMs and code, with traffic that it handles badly. Each machine read the scene of `bench launch` with four threads: 184 MB in 3,016 files, which nobody had loaded, and all in the same order.
+It then saved five frames without a pause, and appended a line for each to **one log of all machines**. Forty machines saved frames of 32 MiB, and the others of 256 KiB. A quarter vanished.
+
+| | Result | Limit |
+|---|---|---|
+| Loads: 50%, 90%, last | 104, 113, 115 s; 5 of 972 had refused reads | 26 s |
+| A file's read: p99, slowest | 1.6 s, 82 s | |
+| A frame: p50, p99 | 0.73, 3.2 s; none failed | |
+| An append to the shared log: p50, p99 | 0.85, 9.9 s; at most 370 a second | |
+| A node's memory | Up to 7.9 GB | |
+
+All 5,002 confirmed frames and 9,822 log lines were read back, each line once, and `fsck` found nothing. Clients were 78% idle and nodes 48%. At second 50, two nodes had a backlog of 2.7 GB each, and the other eight none.
+Their heaps of 3 to 7 GB were not profiled. The shared log stood nearly still for 6 s while most of the machines vanished.
+
+## What stands in the way
+
+In the order of what each costs the last run:
+
+1. **Work does not leave a slow node,** about 20 s, and most of the harder run. [The send gate's journal](send-gate.md#what-stands-in-the-way) has what a redirection needs. These VMs are more uneven than real nodes, but a site has 40 nodes, and waits for its slowest.
+2. **A node sends a third of what plain TCP does, and 1.8 times the bytes that are read,** about 20 s.
+3. **A node is degraded for being busy,** 10 to 20 s. Every handover of a shard makes 1,000 mounts fetch its leases again.
+4. **A mount needs 19 CPU seconds for 158,000 FUSE requests,** of which 56,000 are small reads. With one core per machine, that is the next limit.
+5. **The pacer yields to a busy gateway's own queues.** [Its estimate](wan-pacing.md#an-overloaded-gateway) fell to 11 MB/s here, at little cost, and to 0.9 in the run before.
+
+Not run: a site of 40 nodes, and machines that vanish by losing their network, whose kernels would not acknowledge packets.
