@@ -1,6 +1,6 @@
 # Earlier figures
 
-These figures are for commits up to `b8319d9`, except those of [the last two sections](#after-b8319d9). [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+These figures are for commits up to `b8319d9`, except those [from here on](#after-b8319d9). [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
 
 Each target stands beside its roofline, the best peer and `baseline` (`60217f8`), the first commit that did
 the whole job. [scale.md](../docs/scale.md) has the figures for many clients and nodes.
@@ -370,3 +370,302 @@ Every load had the local disk's checksum, and every frame the expected pixels.
 | `review_remote`: ffmpeg reads the 192 frames | local + 2.5 | 0.28 (0.26–0.30) | 1.77 (1.41–1.81) | 1.52 (1.07–1.79) | met |
 
 The job moved 345 (164–379) MB over the WAN, against 407 (329–431) MB at `10fae959`.
+
+## Format versions 3 and 4
+
+The method is that of [docs/benchmarks.md](../docs/benchmarks.md#method). Each section names its commit. Each cluster ran alone, unless its section says otherwise.
+
+### Scenes at `07fb8fe3` and `491c434a`
+
+    tools/scenebench/run.py scene --program roamfs --environment ENVIRONMENT --seed 9
+
+Commit `07fb8fe3`. The two runs of `c11d44bb` are from another VM of the same kind. [scenebench](../tools/scenebench/README.md) describes the cases. All runs have one seed: a script ran the loads of
+that command on a copy of one stopped cluster, which had the generated show. The OpenUSD shot opens about 2,320 files, and reads about 63 MB of them.
+The roofline is the local disk, at 0.82 (0.81–1.05) s. Targets and results are multiples of it, and a result is the median of the ratios within each run.
+Every load had the local disk's checksum. The table's loads ran as the files' owner; scenebench now uses another user, as a render does.
+
+| Case | Target | `c11d44bb`, s | roamfs, s | WAN MB | Result |
+|---|---|---|---|---|---|
+| `scene_handover` | 2.5x; 130 MB | 3.16, 2.40 | 2.45 (2.21–2.59) | 82 | time **missed**: 2.7x |
+| `scene_unseen` | 4.5x | 4.70, 4.37 | 3.21 (3.15–3.71) | 325 | met: 3.9x |
+| `scene_sibling` | 3.0x | 3.04, 2.67 | 2.25 (2.16–2.38) | 85 | met: 2.6x |
+| `scene_second_mount` | 2.0x; no file bytes | 2.09, 1.73 | 1.74 (1.73–2.09) | under 1 | time **missed**: 2.1x |
+| `scene_warm` | 1.7x | 1.91, 1.60 | 1.75 (1.48–1.88) | up to 1 | **missed**: 1.8x |
+
+A handover takes 0.51 s longer than a second mount's load. Two round trips, or 0.3 s, are waits for the path and the first data.
+With a sealed library and seed 7, a handover shortly before `b6d94c88` took 3.07 (2.59–3.32) s and 128 MB. That is 3.1x, and **misses** the target of 2.0x.
+
+A warm load sends 82,000 FUSE requests, of which 59,000 are reads. In a trace, a read took 15 µs until its reply, and 31 µs more until the kernel ran its caller again.
+A first load sends 143,000 requests.
+
+By a user who owns no file, at `491c434a`, with two sites and six runs, against 0.82 (0.79–0.83) s on the local disk:
+
+| Load | Seconds | Result | CPU time of the mount, s |
+|---|---|---|---|
+| Handover, with 81 MB | 2.29 (2.25–2.41) | **missed**: 2.8x | 11.1 |
+| Second mount | 1.80 (1.71–1.92) | **missed**: 2.2x | 10.4, which **misses** the target of 2 |
+| Warm | 1.60 (1.49–1.65) | **missed**: 2.0x | 5.1 |
+
+With a warm site cache, 16 new mounts on one machine load that shot at once in 13.3 (12.1–14.5) s, against 3.2 (3.0–3.4) s for 16 on the local disk. That **misses** the target of 2x.
+[The journal](mount-cpu.md#where-the-rest-is) shows where the time of each miss goes.
+
+### Starting Python
+
+    tools/scenebench/run.py scene software --program roamfs --environment ENVIRONMENT --seed 401      # also 402 and 403
+
+Commit `091700b`, alternately with `16208b8` (format version 2). The roofline of a cold case is the warm case. That of the warm case is the local disk.
+A difference is the median of those within each run.
+
+| Case | Target | Roofline, s | `16208b8`, s | roamfs, s | WAN MB, `16208b8` and roamfs | Result |
+|---|---|---|---|---|---|---|
+| `import_handover` | warm + 3 s; 4.5x the local disk | 0.91 | 3.34 (3.09–4.14) | 3.18 (3.17–3.37) | 240, 232 | met: + 2.3 s; **missed**: 9x |
+| `import_unseen` | warm + 12 s | 0.91 | 8.76 (8.69–10.0) | 9.11 (8.88–9.29) | 909, 905 | met: + 8.2 s |
+| `import_warm` | none | 0.34 (0.33–0.38) | 0.87 (0.77–1.23) | 0.91 (0.75–1.09) | 4.6, 7.1 | |
+
+Shortly before `b6d94c88`, `import_handover` took 1.53 (1.53–1.65) s and 39 MB. That tree had only the directories that the import enters, without their unused files above 2 MB.
+
+The whole command is **slower**: 291 (258–313) s against 199 (192–217) s.
+The difference is in steps that it does not time, which include the copy of the software tree into the mount.
+
+### Warm loads beside a minimal FUSE server
+
+    tools/scenebench/run.py scene software roofline --program roamfs --environment ENVIRONMENT --seed 402
+
+Commit `9555a0f`, one run. The ranges are those of its three alternating rounds. `minimalfs` answers from memory, but does not
+[look numbered names up ahead](warm-loads.md#on-an-idle-machine) as a mount does.
+
+| Case | Target | Local disk, s | `minimalfs`, s | roamfs, s | Result |
+|---|---|---|---|---|---|
+| `roofline_scene_warm` | 1.15x `minimalfs` | 0.83 (0.80–0.84) | 4.23 (4.10–4.30) | 2.42 (2.29–2.91) | met: 0.57x |
+| `roofline_import_warm` | the same | 0.32 (0.31–0.35) | 0.63 (0.62–0.69) | 0.71 (0.60–0.77) | met: 1.12x |
+
+### Sealed trees at `9555a0f`
+
+    tools/scenebench/run.py sealed --program roamfs --environment ENVIRONMENT --seed 401
+
+Commit `9555a0f`, one run. The ranges are those of its three alternating rounds. `b8319d9` cannot seal.
+
+| Case | Target | Roofline, s | roamfs, s | Result |
+|---|---|---|---|---|
+| `sealed_scene_warm` | 1.3x the local disk | 0.83 (0.83–0.85) | 1.21 (1.18–1.27) | **missed**: 1.45x |
+| `sealed_import_warm` | the same | 0.32 (0.31–0.33) | 0.39 (0.37–0.43) | met: 1.20x |
+| `sealed_import_unseen` | the tree's transfer time + 3 s | 17.0, for 2.1 GB | 10.3, with 1,042 MB of WAN traffic | met |
+| `seal_versions`: 4,000 directories, 16 at a time | none | not computed | 48.0 | |
+
+### Other loaders, playback and a farm's launch
+
+    roamfs bench loaders --sites 2
+    roamfs bench playback --sites 2 --duration 5s --seed 1      # also 2
+    roamfs bench launch --sites 2 --clients 64
+
+The loaders and the playback ran on four cores of a shared machine with Linux 7.3, which limit their times. The loaders and the launch, at `86b790fe`, are one run each.
+A loader has one thread, and has run at the owner's site. Its roofline is the link's time for the bytes read, plus four round trips.
+
+| Loader | Read MB | Roofline, s | Handover, s: mount, Go client | WAN MB | Second machine, s: mount, Go client |
+|---|---|---|---|---|---|
+| `headers` | 23.7 | 0.79 | 0.91, 0.59 | 27 | 0.32, 0.06 |
+| `records`, at `1eae6520` on five cores | 8.4 | 0.67 | 0.85, 0.52 | 26 | 0.28, 0.05 |
+| `caches` | 34.4 | 0.88 | 0.85, 0.69 | 44 to 46 | 0.10, 0.08 |
+
+A clip has frames of 3 MB, and takes 58% of the link. None of its 120 frames was late in any case.
+
+| Start of playback, s, in two runs | Target | Numbered frames | One file | Result |
+|---|---|---|---|---|
+| Alone | none | 1.33, 1.27 | 1.28, 1.34 | |
+| Beside another machine's bulk read | none | 2.94, 2.41 | 1.94, 2.00 | |
+| With a paused node | 1 s more than alone | 1.67, 3.23 | 1.53, 1.41 | **missed** in one run of four |
+
+| Launch on 8 nodes, 175 MiB per client | Target | Cold | From the site's cache | Result |
+|---|---|---|---|---|
+| Node CPU seconds per client | 0.2 | 0.69 | 0.55 | **missed**; [profile](playback-and-launch.md#launch) |
+| The busiest node's bytes to the mean | 1.5 | 1.13 | 1.11 | met |
+
+### Rendering and saving
+
+    tools/scenebench/run.py farm --scale 0.1 --program roamfs --environment ENVIRONMENT --seed 7      # also 8 and 9
+
+Commit `309d2cba`. 48 processes on two mounts at Tokyo load a shot for the first time, and render 192 frames into Vancouver's directory, while Vancouver runs `ls -l` and `tail -f`.
+With this small library, the loads end within about a second of each other. So a quarter of the frames begin while the directory is still at Vancouver, and those set the p95. Every frame had the expected pixels.
+At full size, one run of `825dff04` had a p95 of 0.61 s for frames and 0.46 s for logs. [The journal](#rendering-and-saving-at-full-size) has that job with the placement of `10fae959`.
+
+| Seconds | Target | Roofline | roamfs | Result |
+|---|---|---|---|---|
+| The whole job | none | 10.4 on the local disk | 13.2 (13.0–15.4) | |
+| Writing a frame, median | none | 0.02 on the local disk | 0.07 (0.06–0.15) | |
+| Writing a frame, p95 | 0.35 | 0.15 | 0.71 (0.59–1.10) | **missed** |
+| Appending to two logs, p95 | 0.5 | 0.15 | 0.33 (0.32–0.35) | met |
+| Listing the directory at Vancouver, p95 | 0.4 | 0.15 | 0.36 (0.34–0.54) | met in two runs of three |
+| An artist's first save at Tokyo, just after opening the file | three round trips | 0.45 | 0.65 (0.64–0.66) | **missed** |
+| The second save | local | not measured | 0.015 (0.012–0.028) | met |
+| `review_remote`: ffmpeg reads the 192 frames | local + 2.5 | 0.24 (0.23–0.27) | 1.28 (1.03–1.36) | met |
+
+### The demo
+
+    roamfs demo
+
+Commit `c6578083`, alternately with `16208b8`, three runs each with the default seed. The shot has 1,002 files of 240 MB.
+
+| Work | Target | `16208b8` | roamfs | Result |
+|---|---|---|---|---|
+| Writing the shot, s | 1.5x `16208b8` | 0.92 (0.84–1.00) | 1.21 (1.21–1.71) | met by the medians: 1.32x; **missed** in one run of three: 1.71x |
+| The first load at Tokyo, s | none; the link needs 1.92 | 6.75 (5.14–7.24) | 4.79 (3.81–5.00) | |
+| The load on a second mount, s | none | 0.17 (0.15–0.29) | 0.22 (0.17–0.22) | |
+| Further time until Tokyo owns every file, s | none | 11.7 (10.9–12.2) | 12.0 (11.7–13.2) | |
+| Files saved in 2 s after the move | none | 3,765 (2,623–4,037) | 3,742 (2,604–3,900) | |
+| Files saved in 2 s during the cut | none | 4,054 (3,379–4,134) | 3,673 (2,925–3,710) | **slower** in every run |
+
+### Reading what another site changes
+
+    roamfs bench publish versions assets large-farm logs stat --duration 15s --sites 3 --seed 311 [--program B8319D9]      # also 312 and 313
+
+Commit `bf1d73a`. Vancouver publishes once a second while the other sites read the library.
+This section and the next are from otherwise idle VMs with 8 cores and Linux 7.3, where each program ran alone.
+The command allows 50 ms beyond the round trips of a target.
+
+| Milliseconds | Target | Roofline | `b8319d9` | roamfs | Result |
+|---|---|---|---|---|---|
+| Unchanged files, p99: beside new versions, beside new assets | 20 | no round trip | 348, 198 | 3.1, 3.6 | met |
+| Missing names, p99: the same | 20 | no round trip | 396, 195 | 2.8, 2.9 | met |
+| One publish and flip of `latest`: median, longest | 350 | 300 | 327, 484 | 327, 329 | met |
+| `ls -l` of a directory into which 64 tasks at another site write: median, longest | 400 | 150 | 341, 2,241 | 245, 424 | met; the longest is **above** it |
+| Writing a frame meanwhile: median, p99 | 500 | no round trip | 31, 173 | 133, 221 | met; **slower** than `b8319d9` |
+| `ls -l` of eight growing logs: median, longest | 400 | 150 | 161, 315 | 160, 328 | met |
+| The first `stat` after another site's write or `chmod`: median | 200 | 150 | 593 to 595 | 155 | met |
+
+### Taking over a shot
+
+    roamfs bench takeover CASE --sites 2 --seed 7      # also 8 and 9
+
+Commit `309d2cba`. A shot has 2,249 entries and 67 MB. A tool may take 1.25 times its time at the first site, plus 3 s and the transfer of those bytes.
+Each case had its own cluster. The nine ran at once on one disk, which lengthens the tools' times at both sites, and so their limits. Each met its target in each run.
+
+| Seconds | Target | At the first site | At Tokyo |
+|---|---|---|---|
+| `chmod -R` | 13.4 | 7.90 (7.47–9.30) | 11.3 (9.02–11.5) |
+| `find` with `touch` | 13.1 | 7.63 (7.39–9.15) | 9.25 (9.03–10.5) |
+| `cp -al` | 28.5 | 20.0 (19.2–23.8) | 21.8 (19.1–22.4) |
+| Two renames of each file | 20.6 | 13.6 (12.9–17.4) | 14.6 (13.0–14.8) |
+| `rsync` of a new version | 37.3 | 27.0 (25.4–31.1) | 23.7 (22.2–29.3) |
+| `rm -r` | 13.3 | 7.84 (7.84–10.3) | 10.7 (10.3–11.9) |
+| The first save by rename | 0.525: three round trips | | 0.478 (0.468–0.479) |
+| The third save | no round trip | | 0.012 (0.011–0.013) |
+| Saves of random files after 10 s, p99 | 2x the first site | 0.022 (0.021–0.029) | 0.012 (0.012–0.016) |
+
+24 processes on four mounts at Tokyo write frames and logs for 20 s, while Vancouver runs `ls -l` and `tail -f`.
+
+| Seconds, p95 | Target | In Tokyo's own directory | In Vancouver's |
+|---|---|---|---|
+| Frames, over the whole job | 0.35 | 0.21 (0.20–0.22) | 0.22 (0.20–0.29) |
+| Frames after 10 s | 2x the own directory | 0.21 (0.20–0.22) | 0.19 (0.16–0.21) |
+| Log appends after 10 s | the same | 0.32 (0.21–0.32) | 0.19 (0.17–0.21) |
+
+#### Importing small files
+
+    roamfs bench takeover import --sites 2 --scale 0.3 --seed 7      # also 8 and 9
+
+The same commit, with one cluster at a time. The tree has 810 files of up to 16 KiB in 310 directories. The target is twice the time of a copy to the local disk with one `fsync` for each entry.
+Each change is on two disks when its call returns, so a program waits for one log entry after another: `tar` and `cp` for one per file, `rsync` for four, and each for about seven per directory.
+
+| Seconds | The disk | roamfs | Result |
+|---|---|---|---|
+| `tar x` | 0.95 (0.59–1.41) | 4.98 (4.96–5.51) | **missed**: 5.2x |
+| `cp -a` | 0.99 (0.65–1.04) | 5.12 (4.85–6.19) | **missed**: 6.0x |
+| `rsync -a` | 0.46 (0.46–0.53) | 9.48 (8.72–10.4) | **missed**: 20x |
+
+### Standard programs at `4a0368c`
+
+    roamfs bench tools rm-read own-tree fsync locks --sites 2 --seed 311      # also 312 and 313
+
+Commit `4a0368c`. Other tenants of the VM's host changed the time of a commit severalfold between runs, so compare within a row.
+
+| Seconds | Target | At the owner's site | `b8319d9` | roamfs | Result |
+|---|---|---|---|---|---|
+| `rm -r` of 300 own files that another site has read | 1.5 | | 47.3 (47.2–48.9) | 1.52 (1.00–1.66) | **missed** narrowly: four round trips and 300 commits |
+| 32 waiters for one remote `flock` | in order; as one after another, which takes 10.3 | 0.11 (0.10–0.18) | 8 finish in 90, one earlier run | 10.44, in order | met within one round trip |
+| 500 writes with `fsync` in a file of 100,000 ranges | as with 100 ranges, which takes 1.87 (1.83–2.76) | | not run | 2.05 (1.85–3.20) | met: 1.1x |
+
+One thread's work on 3,000 local files takes one serial log entry per file. The command measures the roofline after each program:
+threads that only wake each other and sync three files. The target is 1.25x the roofline, or 3.0 s where a commit's is 0.8 ms.
+
+| Seconds | Roofline | roamfs | Ratio | `b8319d9` | Its ratio | Result |
+|---|---|---|---|---|---|---|
+| `tar x` | 1.98 (1.49–2.58) | 9.70 (4.64–10.8) | 4.2 (3.1–4.9) | 14.9 (10.6–18.7) | 3.7 (3.2–7.2) | **missed** |
+| `chmod -R` | 2.51 (1.66–2.62) | 6.06 (4.47–6.45) | 2.5 (2.4–2.7) | 9.12 (5.75–11.8) | 2.4 (2.2–2.6) | **missed** |
+| `rm -r` | 2.79 (2.02–3.33) | 6.77 (4.67–7.86) | 2.4 (2.3–2.4) | 12.0 (6.46–18.2) | 2.2 (1.4–3.4) | **missed** |
+
+### Bulk handover
+
+    roamfs bench handover --seed 311
+
+Commit `acf7510`, one run with six sites. The workloads are [shotbench](../cmd/shotbench/README.md)'s: 16 threads and a shot
+of 5,002 files and about 670 MB. `b8319d9` was not run. The older `101d2a8` ran on another VM of the same kind.
+
+| Work | Target | Roofline | `101d2a8` | roamfs | Result |
+|---|---|---|---|---|---|
+| Cold remote `read`, s | 1.25x the roofline | 5.96 | 6.28 (6.17–6.60) | 6.51 | met: 1.09x |
+| WAN bytes per byte read | 1.1 | 1 | 1.01 | 1.04 | met |
+| Cold `read` on a second mount, s | 1.2x a local one | 0.48 | 0.41 (0.37–0.43) | 0.45 | met: 0.94x |
+| First read until Tokyo owns every byte, s | none | | 19.7 (18.5–19.9) | 22.5 | |
+| `hot` after the move, thousands/s | p99 within 1.1x of a shot born there | 136 | 135 (129–137) | 140 | met: 0.96x |
+| `save` after the move, per second | the same | 1,874 | 1,923 (1,781–2,016) | 1,909 | met: 0.90x |
+| `generate`, s | none | 0.7 | 2.58 (2.52–2.73), with two sites | 2.98 | |
+
+### Moves and recursive commands
+
+    roamfs bench moves --cases move-small,rm,chmod --scale 0.5
+    roamfs bench moves --cases rm-tree,chmod-tree,move-large,read-huge      # also with --mbit 10000
+
+Each case has a new cluster of two sites, and its time includes the command's round trips and the link's first measurement. The first three ran side by side on 14, 9 and 9
+cores, three times; the others once. All replicas share one disk, which sustains 0.45 GB/s after its first 3 GB, so three replicas allow 1.2 Gbit/s.
+
+| Case | Target | roamfs | Result |
+|---|---|---|---|
+| `move` of 50,000 small files in 1,111 directories, entries/s | 10,000 | 9,700 (9,600–10,050) | **missed** narrowly |
+| `rm -r` of that tree, entries/s | 10,000 | 16,800 (16,600–17,300) | met |
+| `chmod -R` of it, entries/s | 10,000 | 37,000 (36,600–37,500) | met |
+| `rm -r` of 20,000 files in 4,421 directories, entries/s | 10,000 | 9,700 | **missed** narrowly: each level of directories takes a round trip |
+| `chmod -R` of that tree, entries/s | 10,000 | 16,500 | met |
+| `move` of 100 files with 1.9 GiB at 1 Gbit/s, Gbit/s | 0.8 | 0.87 | met |
+| 6 GiB at 10 Gbit/s, at `86b790fe` | 1.0 | 1.7 | met: [the disk](bulk-path.md#what-remains) is the limit |
+| 5 GiB with the nodes' data in memory, at `07fb8fe3` | 8 | 3.6 | **missed** |
+| One cold reader of 2 GiB at 1 Gbit/s, Gbit/s | 0.8 | 0.85 | met |
+| 6 GiB at 10 Gbit/s, at `86b790fe` | 8 | 4.0 | **missed**; [the kernel's page cache](bulk-path.md#what-remains) |
+
+The [release window](../docs/design.md#handoff) gives a move about 16 round trips unless it is small, so only a move of more than 24,000 files can reach the target of 10,000 a second at 150 ms.
+The [journal](move-speed.md) has the other cases on three cores.
+
+### Other shapes at `4e7d8de`
+
+    roamfs bench shapes --sites 2 --seed 201 [--program B8319D9]      # also 202 and 203
+
+Commit `4e7d8de`. Six simulations ran at once, on tmpfs. Each case is one cold remote read, and `bench shapes --help`
+describes it. The roofline is bytes / bandwidth + 4 RTT. `tiles` meets its targets of 3 s and 3x the bytes read.
+
+| Case | Roofline, s | `b8319d9`, s | roamfs, s | WAN traffic of roamfs |
+|---|---|---|---|---|
+| `tiles`: scattered reads in large files, read before at the old site | 1.13–1.21 | 14.47 (13.77–16.08) | 1.21 (1.16–1.23) | 72 MB for 73 MB read |
+| `scatter`: 5,000 of 100,000 tiny files | 0.64 | 4.68 (4.66–4.79) | 3.61 (3.56–3.75) | 111 MB |
+| `tenth` of the directories | 1.14–1.22 | 1.65 (1.65–1.69) | 1.85 (1.56–1.97) | 273 MB for about 70 MB read; `b8319d9` 232 MB |
+| `heads`: the first 3% of each file | 1.17 | 2.15 (2.13–2.24) | 2.12 (2.03–2.15) | 376 MB for about 70 MB read; `b8319d9` 210 MB |
+| `deep` tree | 7.97 | 8.10 (8.06–8.68) | 8.06 (7.99–8.10) | 1.01 per byte |
+| `wide` tree | 7.67 | 8.14 (7.81–9.23) | 7.82 (7.76–8.37) | 1.01 per byte |
+| `flat`: 20,000 files in one directory | 4.85 | 6.37 (6.11–10.23) | 6.25 (6.09–7.34) | 1.02 per byte |
+| `frames` in order | 6.42 | 7.17 (6.92–7.88) | 6.87 (6.76–7.05) | 1.00 per byte |
+| `mmap` | 6.32 | 6.79 (6.31–7.02) | 6.50 (6.34–6.75) | 1.01 per byte |
+| One `huge` file | 9.19 | 9.26 (9.14–9.39) | 9.35 (9.33–9.43) | 1.00 per byte |
+
+### Failure scenarios at `091700b`
+
+    roamfs bench split-ownership; roamfs bench pointer-storm; roamfs bench ping-pong --policies demand
+
+One run each at full size. `ping-pong` ran at an ancestor of `76514861`, on 5 cores of a shared machine, and the others at `091700b`, before takeovers were added. All promises held. The figures of `16208b8` are from another VM of the same kind, whose host was busy,
+so its times and latencies are not comparable.
+
+| `roamfs bench` | Measured | Target | `16208b8` | roamfs | Result |
+|---|---|---|---|---|---|
+| `ping-pong` | Share of the link that settled migration uses | 1% | 0.022% | 0.001% | met |
+| | Time until the remaining site owns all files, by the length of a turn | none | not recorded | 33 to 98 s | |
+| `split-ownership` | Requirements of its nine rounds that are met | 55 | 55 | 55 | met |
+| | Time from the heal until all files serve, in the round `released` | 2 s | 1.23 s | 1.14 s | met |
+| `pointer-storm` | Messages and time that repair 201,003 pointers | 10,000; 5 s | 295; 3.55 s | 541; 3.00 s | met |
+| | Rise of the p99 of unrelated traffic at Tokyo and at London | 2x | 19.8x, 8.5x | 3.0x, 2.5x | **missed**: from 5.0 to 15.0 ms, and from 5.1 to 12.6 ms |
