@@ -53,10 +53,20 @@ read waited 30 s in the backlog, and a starved mount refused up to 8 s later.
 ## Second reads
 
 A read of the own site's data asks a second replica after at most 500 ms, in case a disk is slow. In a backlog nearly all did. A cancelled response now leaves the backlog, and the node tells
-the caller when a response enters it. Such a read asks no other node unless its own stops answering pings or is degraded.
+the caller when a response enters it. At first such a read asked no other node unless its own stopped answering pings or was degraded.
 
 With 100 clients, `--scale 0.25`, links of 400 Mbit/s and a shot of the own site, in two alternating runs each, that notice lowered the bytes sent from 4,995 and 5,090 MiB to 4,689 and 4,756, for 4,370 MiB of files.
 The nodes' CPU time fell from 38 and 39 s to 33 s. The slowest client stayed at 22 to 23 s.
+
+That was wrong if only one node's link is slow. An independent tester (a model) limited one of three nodes with `tc`, and 12 mounts read 64 MiB each: 1.4 to 2.5 times slower than without the gate.
+A read now refrains only if the mount has seen a backlog at the next node too, within the last second. Both programs ran at the same time, on five shared cores:
+
+| The slow link | Median load, before | After | Slowest read, before | After |
+|---|---|---|---|---|
+| 100 Mbit/s, two runs | 11.0, 6.0 s | 5.1, 6.6 s | 3.8, 2.5 s | 0.8, 0.8 s |
+| 200 Mbit/s, one run | 9.7 s | 4.0 s | 1.3 s | 0.5 s |
+
+The case with a backlog at all nodes was repeated only in a unit test. Another site's bytes still have no second read, because that could fetch them over the WAN again.
 
 ## Pending prefetches
 
@@ -115,4 +125,6 @@ The measurements are those of the last run on separate machines, whose loads wou
   reads spreads them evenly. Redirecting above a fixed backlog would not help, because all nodes have one at first. A node needs its peers' backlogs, and must redirect only reads that are shared: any other would cross its link anyway, and past the gate.
 - **For the first 30 s the nodes are short of CPU**, with 600 Loads pending per mount and 2 million leases after 5 s. In that time 48 calls were refused for the other site's silence, and one for that of a leader.
 - **The gate keeps a queue of 30 ms, which is above the health detector's 25 ms.** A node whose link stays full for 10 s beside idle peers is degraded, as before. That cost the loads about 10 s. Exempting it would also exempt a busy slow node.
+- **Short replies wait behind the mount's own prefetches**, because a connection's messages keep their order. With 24 mounts and links of 200 Mbit/s, a refusal arrived up to 8.8 s after its call in 3 of 6 cuts (bug 607), and a rename took up to
+  6.2 s without a fault. Without the gate, 67 refusals in 3 cuts were late. Prefetches would need a lane of their own, outside the heartbeats' barrier.
 - Sites of 40 nodes with 2 cores were not run again.

@@ -133,7 +133,7 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (exte
 	results, failures := make(chan nodeResult, len(nodes)), map[uint32]error{}
 	tickCount, startTime := 0, time.Now()
 	var latestWait time.Duration
-	// A response that waits for the latest node's link shows that its disk works. A second read would only lengthen the site's backlog.
+	// isInBacklog states that the response of the latest node waits for its link.
 	var isInBacklog *atomic.Bool
 	for startedCount, shouldStart := 0, true; len(failures) < len(nodes); {
 		if err := client.checkOverdueRead(call, nodes); err != nil {
@@ -161,13 +161,18 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (exte
 			failures[result.node], shouldStart = result.err, isLatest
 		case <-ticker.C:
 			latestWait += tickInterval
-			if shouldStart = client.isStalled(call, nodes[startedCount-1:], latestWait, isInBacklog.Load()); isBackground {
+			if isInBacklog.Load() {
+				client.health.recordBacklog(nodes[startedCount-1])
+			}
+			// If the next node has a backlog too, a second read would only lengthen it.
+			isCongested := isInBacklog.Load() && startedCount < len(nodes) && client.health.hasBacklog(nodes[startedCount])
+			if shouldStart = client.isStalled(call, nodes[startedCount-1:], latestWait, isCongested); isBackground {
 				continue
 			}
 			client.probeNode(nodes[startedCount-1])
 			shouldStart = shouldStart || client.health.isSuspect(nodes[startedCount-1], pingTimeout)
 			tickCount++
-			isSlow := !isInBacklog.Load() && time.Duration(tickCount)*probeInterval >= client.health.getHedgeDelay()
+			isSlow := !isCongested && time.Duration(tickCount)*probeInterval >= client.health.getHedgeDelay()
 			if isSlow && startedCount == 1 && len(nodes) > 1 && !call.mayCrossWAN && client.slowDiskHedges.TryAcquire(1) {
 				defer client.slowDiskHedges.Release(1)
 				shouldStart = true
@@ -206,9 +211,9 @@ func (client *Client) checkOverdueRead(call failoverCall, nodes []uint32) error 
 
 // isStalled reports whether call, which has waited for nodes[0], should also ask nodes[1]. A node whose disk stalls
 // still answers pings. One that may be waiting for the WAN gets no timeout, because a slow link is no fault.
-func (client *Client) isStalled(call failoverCall, nodes []uint32, wait time.Duration, isInBacklog bool) bool {
+func (client *Client) isStalled(call failoverCall, nodes []uint32, wait time.Duration, isCongested bool) bool {
 	isDegraded := client.config.Shards.IsDegraded
-	isOverdue := !call.mayCrossWAN && !isInBacklog && wait >= stallTimeout
+	isOverdue := !call.mayCrossWAN && !isCongested && wait >= stallTimeout
 	return len(nodes) > 1 && (wait >= stallCheckInterval && isDegraded(nodes[0]) && !isDegraded(nodes[1]) || isOverdue)
 }
 

@@ -76,21 +76,27 @@ func (site congestedSite) CallNode(ctx context.Context, node uint32, lane transp
 	return site.failingSite.CallNode(ctx, node, lane, request...)
 }
 
-func TestReadInABacklogAsksNoOtherNodeWhileItsNodeRuns(t *testing.T) {
+// A single read has seen no backlog at the other nodes. Many reads wait at all three.
+func TestReadInABacklogAsksNoOtherNodeThatHasOne(t *testing.T) {
 	const pauseDelay = 10 * time.Second
-	for hasBacklog, expectedCount := range map[bool]int32{true: 1, false: 3} {
+	for _, test := range []struct {
+		hasBacklog               bool
+		readCount, expectedCount int32
+	}{{true, 30, 30}, {true, 1, 3}, {false, 30, 90}, {false, 1, 3}} {
 		synctest.Test(t, func(t *testing.T) {
-			site := congestedSite{failingSite{0, time.Now().Add(pauseDelay)}, hasBacklog, new(atomic.Int32)}
+			site := congestedSite{failingSite{0, time.Now().Add(pauseDelay)}, test.hasBacklog, new(atomic.Int32)}
 			client := NewClient(ClientConfig{Site: 1, ShardCount: 1, Shards: site, LAN: site})
 			ctx, cancel := context.WithCancel(t.Context())
-			go func() { // No node answers, so it ends with ctx.
-				_ = client.ReadBlocks(ctx, &pb.Extent{Mount: 1, Sequence: 1, Length: 1, Site: 1}, block.Range{End: 1}, pb.Class_CLASS_DEMAND, func(block.Run) {})
-			}()
+			for index := range uint64(test.readCount) {
+				go func() { // No node answers, so it ends with ctx.
+					_ = client.ReadBlocks(ctx, &pb.Extent{Mount: 1, Sequence: index + 1, Length: 1, Site: 1}, block.Range{End: 1}, pb.Class_CLASS_DEMAND, func(block.Run) {})
+				}()
+			}
 			time.Sleep(pauseDelay)
 			runningCount := site.readCount.Load()
 			time.Sleep(replicaPingTimeout + 3*probeInterval)
-			if pausedCount := site.readCount.Load(); runningCount != expectedCount || pausedCount < 2 {
-				t.Errorf("with hasBacklog %t the read has asked %d nodes, and %d after their pause; expected %d, and at least 2", hasBacklog, runningCount, pausedCount, expectedCount)
+			if pausedCount := site.readCount.Load(); runningCount != test.expectedCount || pausedCount < 2*test.readCount {
+				t.Errorf("%+v: the reads have sent %d requests, and %d after the nodes' pause, when each must have sent 2", test, runningCount, pausedCount)
 			}
 			cancel()
 			time.Sleep(pauseDelay) // The pings end.

@@ -23,6 +23,8 @@ const (
 	MaxHedgeDelay = 10 * probeInterval
 	// averagedReadCount is the number of recent reads that dominate that average.
 	averagedReadCount = 16
+	// backlogValidity is how long a node counts as having a backlog after a response has waited in it.
+	backlogValidity = time.Second
 )
 
 // healthTable tracks the round trips with each node of a site.
@@ -51,6 +53,8 @@ type peerHealth struct {
 	isProbing bool
 	// silentTickCount counts the ticks during that ping since the last success.
 	silentTickCount int
+	// lastBacklog is when a response was last seen to wait in the backlog of the peer.
+	lastBacklog time.Time
 }
 
 // lockPeer returns with the mutex held.
@@ -69,6 +73,18 @@ func (table *healthTable) recordSuccess(peer uint32) {
 	health := table.lockPeer(peer)
 	defer table.mutex.Unlock()
 	health.lastSuccess, health.silentSince, health.silentTickCount = time.Now(), time.Time{}, 0
+}
+
+func (table *healthTable) recordBacklog(peer uint32) {
+	health := table.lockPeer(peer)
+	defer table.mutex.Unlock()
+	health.lastBacklog = time.Now()
+}
+
+func (table *healthTable) hasBacklog(peer uint32) bool {
+	health := table.lockPeer(peer)
+	defer table.mutex.Unlock()
+	return time.Since(health.lastBacklog) < backlogValidity
 }
 
 // recordFailure returns the UnavailableError of a call that began at start.
