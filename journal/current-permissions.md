@@ -33,6 +33,11 @@ the replies to `stat` ([346](bugs/346-link-misses-mapped-file.md)). It did that 
 **A regression of the first version.** Beside a pending `unlink`, the mount makes the kernel ignore the reply to a `stat`, and did that for its own too. The `chown` then waited for the unlink's lock,
 and the check used the old mode (`pending_unlink_keeps_old_mode.py`). The mount's own requests now count as permission checks.
 
+## An ACL that outlived its check
+
+Without a lease, the kernel kept the ACL of a permission check, and `getxattr` returned it after a change. That reply now follows a notification, so the check uses it and the kernel does not keep it
+(`TestKernelKeepsNoACLThatACheckGotWithoutALease`).
+
 ## Cost and limit
 
 The first check of an inode that the kernel had before a remote `chmod` or `chown` now costs one path walk and at most one `stat` of the mount itself, and a second read of the attributes.

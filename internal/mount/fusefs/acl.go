@@ -38,7 +38,8 @@ func (fs *fileSystem) serveKnownACL(request request) (isServed bool, err error) 
 	fs.cache.BeginACLReply(request.NodeId)
 	attributes, isCached := fs.backend.GetCachedAttributes(request.id)
 	acl := attributes.ACL
-	if !isCached || attributes.Expiry == 0 && !attributes.IsSealed {
+	lacksLease := !isCached || attributes.Expiry == 0 && !attributes.IsSealed
+	if lacksLease {
 		isCheck := func() bool {
 			return fs.refresher.isOwnRequest(request) || fs.internalNames.isRegistered(request.Pid) || request.isPermissionCheck(sleepTimeout)
 		}
@@ -48,6 +49,9 @@ func (fs *fileSystem) serveKnownACL(request request) (isServed bool, err error) 
 		acl = fs.cache.GetSentACL(request.NodeId)
 	}
 	fs.cache.RecordACL(request.NodeId, acl)
+	if lacksLease { // No recall would end the kernel's copy, which getxattr(2) returns without a request. The check still uses the reply.
+		fs.cache.InvalidateACLs(request.NodeId)
+	}
 	if acl == "" {
 		return true, syscall.ENODATA
 	}

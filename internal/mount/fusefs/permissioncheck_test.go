@@ -41,6 +41,14 @@ func (daemon *Daemon) InvalidateInode(nodeID uint64, _ *bool) error {
 	return daemon.InvalidateAttributes(cmp.Or(nodeID, daemon.GetRootNodeID()))
 }
 
+// WithholdLease gives the file id no further lease.
+func (daemon *Daemon) WithholdLease(id uint64, _ *bool) error {
+	daemon.backend.mutex.Lock()
+	defer daemon.backend.mutex.Unlock()
+	daemon.backend.recalled = id
+	return nil
+}
+
 // encodeUserACL returns an ACL of mode 0666 that gives checkingUser the permissions userBits.
 func encodeUserACL(userBits uint16) permission.ACL {
 	encoded := binary.LittleEndian.AppendUint32(nil, 2)
@@ -90,6 +98,21 @@ func TestCheckDoesNotUseAnACLThatWasCachedDuringItsRequest(t *testing.T) {
 			checkError(t, err)
 			mount.callDaemon("ChangePermissions", PermissionChange{Name: "file", ACL: encodeUserACL(userBits)})
 		})
+	}
+}
+
+func TestKernelKeepsNoACLThatACheckGotWithoutALease(t *testing.T) {
+	mount := startMountForOtherUser(t)
+	mount.addFile("file", "")
+	mount.callDaemon("ChangePermissions", PermissionChange{Name: "file", ACL: encodeUserACL(0)})
+	file := mount.openFile("file", unix.O_RDONLY)
+	var status unix.Stat_t
+	checkError(t, unix.Fstat(int(file.Fd()), &status))
+	mount.callDaemon("WithholdLease", status.Ino)
+	mount.checkAccessDuring(file, status.Ino, false, func() {})
+	mount.callDaemon("ChangePermissions", PermissionChange{Name: "file"})
+	if length, err := unix.Fgetxattr(int(file.Fd()), permission.AccessACLXattr, nil); !errors.Is(err, unix.ENODATA) {
+		t.Errorf("the removed ACL has %d bytes (error %v), expected ENODATA", length, err)
 	}
 }
 
