@@ -669,3 +669,17 @@ so its times and latencies are not comparable.
 | | Time from the heal until all files serve, in the round `released` | 2 s | 1.23 s | 1.14 s | met |
 | `pointer-storm` | Messages and time that repair 201,003 pointers | 10,000; 5 s | 295; 3.55 s | 541; 3.00 s | met |
 | | Rise of the p99 of unrelated traffic at Tokyo and at London | 2x | 19.8x, 8.5x | 3.0x, 2.5x | **missed**: from 5.0 to 15.0 ms, and from 5.1 to 12.6 ms |
+
+## A handover on a busy host
+
+`roamfs bench handover --seed 311`, one run each. The VM waited for its host's processors for 228 s in the run of `860914c1` and for 122 s in that of `baseline`,
+against at most 7 s in [the two later pairs](../docs/benchmarks.md#bulk-handover). So the two columns are not comparable.
+
+| Work | `baseline` | `860914c1` |
+|---|---|---|
+| `generate`, s | 3.70 | 3.55 |
+| Cold remote `read`, s | 7.82 | 6.57 |
+| Cold `read` on a second mount, s | 0.66 | 0.51 |
+| First read until Tokyo owns every byte, s | 20.1 | 18.6 |
+| `hot` after the move, and in a shot born there, thousands/s | 52, 209 | 36, 28 |
+| `save` in the same shots, per second | 1,600, 1,698 | 731, 820 |
