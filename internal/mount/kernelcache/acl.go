@@ -14,8 +14,8 @@ import (
 
 // sentACL describes the ACLs of an inode that the kernel was sent since the latest InvalidateACLs.
 type sentACL struct {
-	// replyCount is 0 if the kernel has none.
-	replyCount uint64
+	// replyCount never decreases, so that a delayed InvalidateACLs detects each later reply. It equals invalidatedCount if the kernel has none.
+	replyCount, invalidatedCount uint64
 	// access has the distinct access ACLs. A second one is rare, and ends with the next attributes.
 	access []permission.ACL
 }
@@ -48,14 +48,14 @@ func (cache *Cache) GetSentACL(nodeID uint64) (acl permission.ACL) {
 
 // InvalidateACLs makes the kernel drop the ACLs of nodeID, and those of the replies in progress.
 func (cache *Cache) InvalidateACLs(nodeID uint64) {
-	var replyCount uint64
-	cache.updateNode(nodeID, func(node *node) { replyCount = node.acl.replyCount })
-	if replyCount == 0 || !cache.checkNotification(cache.kernel.InvalidateAttributes(nodeID)) {
+	var sent sentACL
+	cache.updateNode(nodeID, func(node *node) { sent = node.acl })
+	if !sent.mayBeCached() || !cache.checkNotification(cache.kernel.InvalidateAttributes(nodeID)) {
 		return
 	}
 	cache.updateNode(nodeID, func(node *node) {
-		if node.acl.replyCount == replyCount {
-			node.acl = sentACL{}
+		if node.acl.replyCount == sent.replyCount {
+			node.acl = sentACL{replyCount: sent.replyCount, invalidatedCount: sent.replyCount}
 		}
 	})
 }
@@ -68,6 +68,9 @@ func (cache *Cache) DropOtherACLs(nodeID uint64) {
 		cache.InvalidateACLs(nodeID)
 	}
 }
+
+// mayBeCached reports whether the kernel may have an ACL.
+func (sent *sentACL) mayBeCached() bool { return sent.replyCount != sent.invalidatedCount }
 
 // differsFrom reports whether the kernel may have another access ACL than current.
 func (sent *sentACL) differsFrom(current permission.ACL) bool {

@@ -34,7 +34,7 @@ func (cache *Cache) exportNode(nodeID uint64, node *node) *pb.KernelNode {
 		Mode: sent.permissions.mode, Uid: sent.permissions.uid, Gid: sent.permissions.gid, Size: sent.content.size, CtimeNs: sent.content.ctimeNs, LinkCount: sent.linkCount,
 		MayLackPermissions: sent.skipped != permissions{} || sent.isUnconfirmed, HasCapabilityProbe: node.pages.size.isProbed,
 	}
-	exported.Acl, exported.MayHaveAcls = []byte(sent.permissions.acl), node.acl.replyCount > 0
+	exported.Acl, exported.MayHaveAcls = []byte(sent.permissions.acl), node.acl.mayBeCached()
 	for _, acl := range node.acl.access {
 		exported.CachedAcls = append(exported.CachedAcls, []byte(acl))
 	}
