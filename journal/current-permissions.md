@@ -38,6 +38,13 @@ and the check used the old mode (`pending_unlink_keeps_old_mode.py`). The mount'
 Without a lease, the kernel kept the ACL of a permission check, and `getxattr` returned it after a change. That reply now follows a notification, so the check uses it and the kernel does not keep it
 (`TestKernelKeepsNoACLThatACheckGotWithoutALease`).
 
+That also explains an old ACL that follows a read of the new one. While another mount of the site changes the ACL, the site answers with the old one and no lease. The kernel caches it and admits the user.
+The change ends, the mount's own check of the OPENDIR refuses that user, and a later `getxattr` returns the kernel's copy.
+`test/bugs/clients/getxattr_returns_old_acl.py` got 197 old ACLs in 480 changes before the fix, and none after it.
+
+`InvalidateACLs` reset its reply count to 0, so a delayed call could find the same count after a later reply, and erase the record of that ACL. The count no longer decreases
+(`TestRecallDropsAnACLThatWasSentDuringConcurrentInvalidations`). No run is known to have had that race.
+
 ## Cost and limit
 
 The first check of an inode that the kernel had before a remote `chmod` or `chown` now costs one path walk and at most one `stat` of the mount itself, and a second read of the attributes.
