@@ -26,8 +26,10 @@ const (
 	OldestStored Version = 1
 	// Baseline is the first version that works together with later ones. It is active in every cluster, and never changes.
 	Baseline Version = 4
+	// Version5 is the first version that "roamfs upgrade finalize" activates. docs/formats.md lists what it adds.
+	Version5 Version = 5
 	// Latest is the newest version that this program knows.
-	Latest Version = 4
+	Latest Version = 5
 )
 
 // Decode returns the version in a field of a message or row. The field is absent up to Baseline.
