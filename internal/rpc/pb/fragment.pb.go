@@ -1797,6 +1797,7 @@ type Operation struct {
 	//	*Operation_SetQuota
 	//	*Operation_SetCopies
 	//	*Operation_SetProtection
+	//	*Operation_SetGuard
 	//	*Operation_WriteThrough
 	//	*Operation_Settle
 	//	*Operation_CommitLocks
@@ -1951,6 +1952,15 @@ func (x *Operation) GetSetProtection() *SetProtection {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetProtection); ok {
 			return x.SetProtection
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSetGuard() *AccessGuard {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetGuard); ok {
+			return x.SetGuard
 		}
 	}
 	return nil
@@ -2193,6 +2203,11 @@ type Operation_SetProtection struct {
 	SetProtection *SetProtection `protobuf:"bytes,240,opt,name=set_protection,json=setProtection,proto3,oneof"`
 }
 
+type Operation_SetGuard struct {
+	// set_guard replaces Seal.guard and the permissions of a scheduled snapshot's root, from format version 5.
+	SetGuard *AccessGuard `protobuf:"bytes,241,opt,name=set_guard,json=setGuard,proto3,oneof"`
+}
+
 type Operation_WriteThrough struct {
 	WriteThrough *WriteThrough `protobuf:"bytes,110,opt,name=write_through,json=writeThrough,proto3,oneof"`
 }
@@ -2281,6 +2296,8 @@ func (*Operation_SetQuota) isOperation_Kind() {}
 func (*Operation_SetCopies) isOperation_Kind() {}
 
 func (*Operation_SetProtection) isOperation_Kind() {}
+
+func (*Operation_SetGuard) isOperation_Kind() {}
 
 func (*Operation_WriteThrough) isOperation_Kind() {}
 
@@ -3220,8 +3237,10 @@ type ChangeLink struct {
 	IsReplaced bool `protobuf:"varint,250,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
 	// requires_no_copy fails the operation with CODE_CONFLICT if the fragment has Seal.copy_sites.
 	RequiresNoCopy bool `protobuf:"varint,240,opt,name=requires_no_copy,json=requiresNoCopy,proto3" json:"requires_no_copy,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// incomplete_sites does so if Seal.complete_sites has one of these bits, from format version 5.
+	IncompleteSites uint32 `protobuf:"fixed32,241,opt,name=incomplete_sites,json=incompleteSites,proto3" json:"incomplete_sites,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChangeLink) Reset() {
@@ -3287,6 +3306,13 @@ func (x *ChangeLink) GetRequiresNoCopy() bool {
 		return x.RequiresNoCopy
 	}
 	return false
+}
+
+func (x *ChangeLink) GetIncompleteSites() uint32 {
+	if x != nil {
+		return x.IncompleteSites
+	}
+	return 0
 }
 
 // PublishDraft gives a draft its link and ends its write lease. It fails with CODE_FENCED if that has ended before.
@@ -3915,7 +3941,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\xbb\r\n" +
+	"sourceSite\"\xf0\r\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -3927,7 +3953,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\tset_quota\x18\x98\x02 \x01(\v2\r.roamfs.QuotaH\x00R\bsetQuota\x122\n" +
 	"\n" +
 	"set_copies\x182 \x01(\v2\x11.roamfs.SetCopiesH\x00R\tsetCopies\x12?\n" +
-	"\x0eset_protection\x18\xf0\x01 \x01(\v2\x15.roamfs.SetProtectionH\x00R\rsetProtection\x12;\n" +
+	"\x0eset_protection\x18\xf0\x01 \x01(\v2\x15.roamfs.SetProtectionH\x00R\rsetProtection\x123\n" +
+	"\tset_guard\x18\xf1\x01 \x01(\v2\x13.roamfs.AccessGuardH\x00R\bsetGuard\x12;\n" +
 	"\rwrite_through\x18n \x01(\v2\x14.roamfs.WriteThroughH\x00R\fwriteThrough\x12(\n" +
 	"\x06settle\x18x \x01(\v2\x0e.roamfs.SettleH\x00R\x06settle\x128\n" +
 	"\fcommit_locks\x18o \x01(\v2\x13.roamfs.CommitLocksH\x00R\vcommitLocks\x128\n" +
@@ -4035,7 +4062,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x0eexpected_child\x18\x02 \x01(\x06R\rexpectedChild\x12#\n" +
 	"\rnames_created\x18\x03 \x01(\bR\fnamesCreated\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x1b\n" +
-	"\tis_relink\x18\x05 \x01(\bR\bisRelink\"\xd6\x01\n" +
+	"\tis_relink\x18\x05 \x01(\bR\bisRelink\"\x82\x02\n" +
 	"\n" +
 	"ChangeLink\x12,\n" +
 	"\aremoved\x18\x01 \x01(\v2\x12.roamfs.ParentLinkR\aremoved\x12(\n" +
@@ -4043,7 +4070,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\rdetaches_tree\x18\x03 \x01(\bR\fdetachesTree\x12 \n" +
 	"\vis_replaced\x18\xfa\x01 \x01(\bR\n" +
 	"isReplaced\x12)\n" +
-	"\x10requires_no_copy\x18\xf0\x01 \x01(\bR\x0erequiresNoCopy\"X\n" +
+	"\x10requires_no_copy\x18\xf0\x01 \x01(\bR\x0erequiresNoCopy\x12*\n" +
+	"\x10incomplete_sites\x18\xf1\x01 \x01(\aR\x0fincompleteSites\"X\n" +
 	"\fPublishDraft\x12&\n" +
 	"\x04link\x18\x01 \x01(\v2\x12.roamfs.ParentLinkR\x04link\x12 \n" +
 	"\x04seal\x18\x02 \x01(\v2\f.roamfs.SealR\x04seal\"x\n" +
@@ -4168,43 +4196,44 @@ var file_fragment_proto_depIdxs = []int32{
 	29, // 26: roamfs.Operation.set_quota:type_name -> roamfs.Quota
 	35, // 27: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
 	46, // 28: roamfs.Operation.set_protection:type_name -> roamfs.SetProtection
-	26, // 29: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
-	21, // 30: roamfs.Operation.settle:type_name -> roamfs.Settle
-	14, // 31: roamfs.Operation.commit_locks:type_name -> roamfs.CommitLocks
-	31, // 32: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	32, // 33: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	33, // 34: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	37, // 35: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	38, // 36: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	39, // 37: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	40, // 38: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	42, // 39: roamfs.Operation.purge:type_name -> roamfs.Purge
-	41, // 40: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	34, // 41: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
-	15, // 42: roamfs.Operation.revoke_lock_delegation:type_name -> roamfs.RevokeLockDelegation
-	16, // 43: roamfs.Operation.restore_lock_delegation:type_name -> roamfs.RestoreLockDelegation
-	36, // 44: roamfs.Operation.check_creation:type_name -> roamfs.CheckCreation
-	23, // 45: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
-	23, // 46: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
-	23, // 47: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
-	9,  // 48: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
-	28, // 49: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	10, // 50: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	10, // 51: roamfs.ContentChange.holes:type_name -> roamfs.Slice
-	1,  // 52: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	7,  // 53: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	6,  // 54: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	6,  // 55: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	6,  // 56: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
-	3,  // 57: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
-	9,  // 58: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	10, // 59: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	9,  // 60: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	45, // 29: roamfs.Operation.set_guard:type_name -> roamfs.AccessGuard
+	26, // 30: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
+	21, // 31: roamfs.Operation.settle:type_name -> roamfs.Settle
+	14, // 32: roamfs.Operation.commit_locks:type_name -> roamfs.CommitLocks
+	31, // 33: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	32, // 34: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	33, // 35: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	37, // 36: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	38, // 37: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	39, // 38: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	40, // 39: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	42, // 40: roamfs.Operation.purge:type_name -> roamfs.Purge
+	41, // 41: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	34, // 42: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
+	15, // 43: roamfs.Operation.revoke_lock_delegation:type_name -> roamfs.RevokeLockDelegation
+	16, // 44: roamfs.Operation.restore_lock_delegation:type_name -> roamfs.RestoreLockDelegation
+	36, // 45: roamfs.Operation.check_creation:type_name -> roamfs.CheckCreation
+	23, // 46: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	23, // 47: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	23, // 48: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
+	9,  // 49: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
+	28, // 50: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	10, // 51: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	10, // 52: roamfs.ContentChange.holes:type_name -> roamfs.Slice
+	1,  // 53: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	7,  // 54: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	6,  // 55: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	6,  // 56: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	6,  // 57: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
+	3,  // 58: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
+	9,  // 59: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	10, // 60: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	9,  // 61: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -4223,6 +4252,7 @@ func file_fragment_proto_init() {
 		(*Operation_SetQuota)(nil),
 		(*Operation_SetCopies)(nil),
 		(*Operation_SetProtection)(nil),
+		(*Operation_SetGuard)(nil),
 		(*Operation_WriteThrough)(nil),
 		(*Operation_Settle)(nil),
 		(*Operation_CommitLocks)(nil),

@@ -640,6 +640,15 @@ func (m *Operation_SetProtection) CloneVT() isOperation_Kind {
 	return r
 }
 
+func (m *Operation_SetGuard) CloneVT() isOperation_Kind {
+	if m == nil {
+		return (*Operation_SetGuard)(nil)
+	}
+	r := new(Operation_SetGuard)
+	r.SetGuard = m.SetGuard.CloneVT()
+	return r
+}
+
 func (m *Operation_WriteThrough) CloneVT() isOperation_Kind {
 	if m == nil {
 		return (*Operation_WriteThrough)(nil)
@@ -1103,6 +1112,7 @@ func (m *ChangeLink) CloneVT() *ChangeLink {
 	r.DetachesTree = m.DetachesTree
 	r.IsReplaced = m.IsReplaced
 	r.RequiresNoCopy = m.RequiresNoCopy
+	r.IncompleteSites = m.IncompleteSites
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3501,6 +3511,33 @@ func (m *Operation_SetProtection) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Operation_SetGuard) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_SetGuard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetGuard != nil {
+		size, err := m.SetGuard.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x8a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Operation_CheckCreation) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4420,6 +4457,14 @@ func (m *ChangeLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.IncompleteSites != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.IncompleteSites))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x8d
 	}
 	if m.RequiresNoCopy {
 		i--
@@ -5827,6 +5872,20 @@ func (m *Operation_SetProtection) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Operation_SetGuard) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetGuard != nil {
+		l = m.SetGuard.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Operation_CheckCreation) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6168,6 +6227,9 @@ func (m *ChangeLink) SizeVT() (n int) {
 	}
 	if m.RequiresNoCopy {
 		n += 3
+	}
+	if m.IncompleteSites != 0 {
+		n += 6
 	}
 	if m.IsReplaced {
 		n += 3
@@ -10999,6 +11061,47 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Operation_SetProtection{SetProtection: v}
 			}
 			iNdEx = postIndex
+		case 241:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetGuard", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Operation_SetGuard); ok {
+				if err := oneof.SetGuard.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AccessGuard{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Operation_SetGuard{SetGuard: v}
+			}
+			iNdEx = postIndex
 		case 250:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckCreation", wireType)
@@ -13059,6 +13162,16 @@ func (m *ChangeLink) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequiresNoCopy = bool(v != 0)
+		case 241:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteSites", wireType)
+			}
+			m.IncompleteSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IncompleteSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsReplaced", wireType)
@@ -18574,6 +18687,47 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Operation_SetProtection{SetProtection: v}
 			}
 			iNdEx = postIndex
+		case 241:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetGuard", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Operation_SetGuard); ok {
+				if err := oneof.SetGuard.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AccessGuard{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Operation_SetGuard{SetGuard: v}
+			}
+			iNdEx = postIndex
 		case 250:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckCreation", wireType)
@@ -20619,6 +20773,16 @@ func (m *ChangeLink) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RequiresNoCopy = bool(v != 0)
+		case 241:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteSites", wireType)
+			}
+			m.IncompleteSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IncompleteSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsReplaced", wireType)

@@ -2772,10 +2772,11 @@ type Publish struct {
 	Replaced uint64 `protobuf:"fixed64,3,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	Draft    uint64 `protobuf:"fixed64,4,opt,name=draft,proto3" json:"draft,omitempty"`
 	Seal     *Seal  `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"`
-	// requires_no_copy is that of the ChangeLink of replaced.
-	RequiresNoCopy bool `protobuf:"varint,240,opt,name=requires_no_copy,json=requiresNoCopy,proto3" json:"requires_no_copy,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// requires_no_copy and incomplete_sites are those of the ChangeLink of replaced.
+	RequiresNoCopy  bool   `protobuf:"varint,240,opt,name=requires_no_copy,json=requiresNoCopy,proto3" json:"requires_no_copy,omitempty"`
+	IncompleteSites uint32 `protobuf:"fixed32,241,opt,name=incomplete_sites,json=incompleteSites,proto3" json:"incomplete_sites,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Publish) Reset() {
@@ -2848,6 +2849,13 @@ func (x *Publish) GetRequiresNoCopy() bool {
 		return x.RequiresNoCopy
 	}
 	return false
+}
+
+func (x *Publish) GetIncompleteSites() uint32 {
+	if x != nil {
+		return x.IncompleteSites
+	}
+	return 0
 }
 
 // TreeRequest is a step of sealing, copying, unsealing or deleting a tree. Each may be repeated.
@@ -5954,14 +5962,15 @@ const file_message_proto_rawDesc = "" +
 	"\btemplate\x18\x14 \x01(\v2\r.roamfs.InodeR\btemplate\x12%\n" +
 	"\x0einline_content\x18\x15 \x01(\fR\rinlineContent\x12\x1e\n" +
 	"\n" +
-	"is_unnamed\x18\xfa\x01 \x01(\bR\tisUnnamed\"\xba\x01\n" +
+	"is_unnamed\x18\xfa\x01 \x01(\bR\tisUnnamed\"\xe6\x01\n" +
 	"\aPublish\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1a\n" +
 	"\breplaced\x18\x03 \x01(\x06R\breplaced\x12\x14\n" +
 	"\x05draft\x18\x04 \x01(\x06R\x05draft\x12 \n" +
 	"\x04seal\x18\x05 \x01(\v2\f.roamfs.SealR\x04seal\x12)\n" +
-	"\x10requires_no_copy\x18\xf0\x01 \x01(\bR\x0erequiresNoCopy\"\xec\x05\n" +
+	"\x10requires_no_copy\x18\xf0\x01 \x01(\bR\x0erequiresNoCopy\x12*\n" +
+	"\x10incomplete_sites\x18\xf1\x01 \x01(\aR\x0fincompleteSites\"\xec\x05\n" +
 	"\vTreeRequest\x125\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x122\n" +
 	"\fcreate_draft\x18\x02 \x01(\v2\r.roamfs.InodeH\x00R\vcreateDraft\x12,\n" +

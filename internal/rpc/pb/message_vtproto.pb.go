@@ -902,6 +902,7 @@ func (m *Publish) CloneVT() *Publish {
 	r.Draft = m.Draft
 	r.Seal = m.Seal.CloneVT()
 	r.RequiresNoCopy = m.RequiresNoCopy
+	r.IncompleteSites = m.IncompleteSites
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4864,6 +4865,14 @@ func (m *Publish) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncompleteSites != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.IncompleteSites))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x8d
 	}
 	if m.RequiresNoCopy {
 		i--
@@ -8919,6 +8928,9 @@ func (m *Publish) SizeVT() (n int) {
 	}
 	if m.RequiresNoCopy {
 		n += 3
+	}
+	if m.IncompleteSites != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16210,6 +16222,16 @@ func (m *Publish) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequiresNoCopy = bool(v != 0)
+		case 241:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteSites", wireType)
+			}
+			m.IncompleteSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IncompleteSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28387,6 +28409,16 @@ func (m *Publish) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RequiresNoCopy = bool(v != 0)
+		case 241:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteSites", wireType)
+			}
+			m.IncompleteSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IncompleteSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

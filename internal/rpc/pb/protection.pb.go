@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type OmissionCause int32
+
+const (
+	// The policy's user may not read it, or its bytes are lost.
+	OmissionCause_OMISSION_CAUSE_UNREADABLE OmissionCause = 0
+	// The site that owns it or stores its bytes did not answer.
+	OmissionCause_OMISSION_CAUSE_UNREACHABLE OmissionCause = 1
+	// It appeared or changed faster than it could be read.
+	OmissionCause_OMISSION_CAUSE_BUSY OmissionCause = 2
+)
+
+// Enum value maps for OmissionCause.
+var (
+	OmissionCause_name = map[int32]string{
+		0: "OMISSION_CAUSE_UNREADABLE",
+		1: "OMISSION_CAUSE_UNREACHABLE",
+		2: "OMISSION_CAUSE_BUSY",
+	}
+	OmissionCause_value = map[string]int32{
+		"OMISSION_CAUSE_UNREADABLE":  0,
+		"OMISSION_CAUSE_UNREACHABLE": 1,
+		"OMISSION_CAUSE_BUSY":        2,
+	}
+)
+
+func (x OmissionCause) Enum() *OmissionCause {
+	p := new(OmissionCause)
+	*p = x
+	return p
+}
+
+func (x OmissionCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OmissionCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_protection_proto_enumTypes[0].Descriptor()
+}
+
+func (OmissionCause) Type() protoreflect.EnumType {
+	return &file_protection_proto_enumTypes[0]
+}
+
+func (x OmissionCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OmissionCause.Descriptor instead.
+func (OmissionCause) EnumDescriptor() ([]byte, []int) {
+	return file_protection_proto_rawDescGZIP(), []int{0}
+}
+
 // Protection is the policy by which the owner of a directory takes, copies and expires its snapshots.
 type Protection struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -164,9 +216,15 @@ type ScheduledSnapshot struct {
 	// The tree has all that was saved before start_time_ns.
 	StartTimeNs int64 `protobuf:"fixed64,3,opt,name=start_time_ns,json=startTimeNs,proto3" json:"start_time_ns,omitempty"`
 	// order is start_time_ns, unless that is not above the order of an earlier snapshot.
-	Order         int64 `protobuf:"fixed64,4,opt,name=order,proto3" json:"order,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Order int64 `protobuf:"fixed64,4,opt,name=order,proto3" json:"order,omitempty"`
+	// The other fields are from format version 5. removed_sites has bit N set if site N had been removed when the tree had been read.
+	RemovedSites *uint32 `protobuf:"fixed32,5,opt,name=removed_sites,json=removedSites,proto3,oneof" json:"removed_sites,omitempty"`
+	// omission_causes has bit N set if a name is left out for the OmissionCause N. omissions has the first of omission_count such names.
+	OmissionCauses uint32      `protobuf:"varint,6,opt,name=omission_causes,json=omissionCauses,proto3" json:"omission_causes,omitempty"`
+	OmissionCount  uint64      `protobuf:"varint,7,opt,name=omission_count,json=omissionCount,proto3" json:"omission_count,omitempty"`
+	Omissions      []*Omission `protobuf:"bytes,8,rep,name=omissions,proto3" json:"omissions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScheduledSnapshot) Reset() {
@@ -227,6 +285,88 @@ func (x *ScheduledSnapshot) GetOrder() int64 {
 	return 0
 }
 
+func (x *ScheduledSnapshot) GetRemovedSites() uint32 {
+	if x != nil && x.RemovedSites != nil {
+		return *x.RemovedSites
+	}
+	return 0
+}
+
+func (x *ScheduledSnapshot) GetOmissionCauses() uint32 {
+	if x != nil {
+		return x.OmissionCauses
+	}
+	return 0
+}
+
+func (x *ScheduledSnapshot) GetOmissionCount() uint64 {
+	if x != nil {
+		return x.OmissionCount
+	}
+	return 0
+}
+
+func (x *ScheduledSnapshot) GetOmissions() []*Omission {
+	if x != nil {
+		return x.Omissions
+	}
+	return nil
+}
+
+// Omission is a name that a scheduled snapshot lacks, with all that is below it.
+type Omission struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// path is relative to the tree. A long one is truncated.
+	Path          []byte        `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Cause         OmissionCause `protobuf:"varint,2,opt,name=cause,proto3,enum=roamfs.OmissionCause" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Omission) Reset() {
+	*x = Omission{}
+	mi := &file_protection_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Omission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Omission) ProtoMessage() {}
+
+func (x *Omission) ProtoReflect() protoreflect.Message {
+	mi := &file_protection_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Omission.ProtoReflect.Descriptor instead.
+func (*Omission) Descriptor() ([]byte, []int) {
+	return file_protection_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Omission) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Omission) GetCause() OmissionCause {
+	if x != nil {
+		return x.Cause
+	}
+	return OmissionCause_OMISSION_CAUSE_UNREADABLE
+}
+
 // AccessGuard replaces the permissions of the top directory of a snapshot, except for a restore.
 type AccessGuard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -239,7 +379,7 @@ type AccessGuard struct {
 
 func (x *AccessGuard) Reset() {
 	*x = AccessGuard{}
-	mi := &file_protection_proto_msgTypes[3]
+	mi := &file_protection_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +391,7 @@ func (x *AccessGuard) String() string {
 func (*AccessGuard) ProtoMessage() {}
 
 func (x *AccessGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_protection_proto_msgTypes[3]
+	mi := &file_protection_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +404,7 @@ func (x *AccessGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessGuard.ProtoReflect.Descriptor instead.
 func (*AccessGuard) Descriptor() ([]byte, []int) {
-	return file_protection_proto_rawDescGZIP(), []int{3}
+	return file_protection_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AccessGuard) GetMode() uint32 {
@@ -304,14 +444,18 @@ type ProtectionStatus struct {
 	AgeNs  int64 `protobuf:"varint,8,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
 	IsLate bool  `protobuf:"varint,9,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
 	// failure is why the latest attempt to take, copy or remove a snapshot has failed.
-	Failure       []byte `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Failure []byte `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
+	// newest_snapshot is the mark of the newest snapshot, which need not be complete.
+	NewestSnapshot *ScheduledSnapshot `protobuf:"bytes,11,opt,name=newest_snapshot,json=newestSnapshot,proto3" json:"newest_snapshot,omitempty"`
+	// pre_loss_snapshots names those that never expire, because they precede the removal of a site.
+	PreLossSnapshots [][]byte `protobuf:"bytes,12,rep,name=pre_loss_snapshots,json=preLossSnapshots,proto3" json:"pre_loss_snapshots,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProtectionStatus) Reset() {
 	*x = ProtectionStatus{}
-	mi := &file_protection_proto_msgTypes[4]
+	mi := &file_protection_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +467,7 @@ func (x *ProtectionStatus) String() string {
 func (*ProtectionStatus) ProtoMessage() {}
 
 func (x *ProtectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_protection_proto_msgTypes[4]
+	mi := &file_protection_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +480,7 @@ func (x *ProtectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProtectionStatus.ProtoReflect.Descriptor instead.
 func (*ProtectionStatus) Descriptor() ([]byte, []int) {
-	return file_protection_proto_rawDescGZIP(), []int{4}
+	return file_protection_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProtectionStatus) GetDirectory() uint64 {
@@ -409,6 +553,20 @@ func (x *ProtectionStatus) GetFailure() []byte {
 	return nil
 }
 
+func (x *ProtectionStatus) GetNewestSnapshot() *ScheduledSnapshot {
+	if x != nil {
+		return x.NewestSnapshot
+	}
+	return nil
+}
+
+func (x *ProtectionStatus) GetPreLossSnapshots() [][]byte {
+	if x != nil {
+		return x.PreLossSnapshots
+	}
+	return nil
+}
+
 var File_protection_proto protoreflect.FileDescriptor
 
 const file_protection_proto_rawDesc = "" +
@@ -427,16 +585,24 @@ const file_protection_proto_rawDesc = "" +
 	"\rSetProtection\x122\n" +
 	"\n" +
 	"protection\x18\x01 \x01(\v2\x12.roamfs.ProtectionR\n" +
-	"protection\"y\n" +
+	"protection\"\xb5\x02\n" +
 	"\x11ScheduledSnapshot\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\"\n" +
 	"\rstart_time_ns\x18\x03 \x01(\x10R\vstartTimeNs\x12\x14\n" +
-	"\x05order\x18\x04 \x01(\x10R\x05order\"E\n" +
+	"\x05order\x18\x04 \x01(\x10R\x05order\x12(\n" +
+	"\rremoved_sites\x18\x05 \x01(\aH\x00R\fremovedSites\x88\x01\x01\x12'\n" +
+	"\x0fomission_causes\x18\x06 \x01(\rR\x0eomissionCauses\x12%\n" +
+	"\x0eomission_count\x18\a \x01(\x04R\romissionCount\x12.\n" +
+	"\tomissions\x18\b \x03(\v2\x10.roamfs.OmissionR\tomissionsB\x10\n" +
+	"\x0e_removed_sites\"K\n" +
+	"\bOmission\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12+\n" +
+	"\x05cause\x18\x02 \x01(\x0e2\x15.roamfs.OmissionCauseR\x05cause\"E\n" +
 	"\vAccessGuard\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xfa\x02\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"\xec\x03\n" +
 	"\x10ProtectionStatus\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x122\n" +
 	"\n" +
@@ -450,7 +616,13 @@ const file_protection_proto_rawDesc = "" +
 	"\x06age_ns\x18\b \x01(\x03R\x05ageNs\x12\x17\n" +
 	"\ais_late\x18\t \x01(\bR\x06isLate\x12\x18\n" +
 	"\afailure\x18\n" +
-	" \x01(\fR\afailureB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	" \x01(\fR\afailure\x12B\n" +
+	"\x0fnewest_snapshot\x18\v \x01(\v2\x19.roamfs.ScheduledSnapshotR\x0enewestSnapshot\x12,\n" +
+	"\x12pre_loss_snapshots\x18\f \x03(\fR\x10preLossSnapshots*g\n" +
+	"\rOmissionCause\x12\x1d\n" +
+	"\x19OMISSION_CAUSE_UNREADABLE\x10\x00\x12\x1e\n" +
+	"\x1aOMISSION_CAUSE_UNREACHABLE\x10\x01\x12\x17\n" +
+	"\x13OMISSION_CAUSE_BUSY\x10\x02B1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_protection_proto_rawDescOnce sync.Once
@@ -464,22 +636,28 @@ func file_protection_proto_rawDescGZIP() []byte {
 	return file_protection_proto_rawDescData
 }
 
-var file_protection_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_protection_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_protection_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_protection_proto_goTypes = []any{
-	(*Protection)(nil),        // 0: roamfs.Protection
-	(*SetProtection)(nil),     // 1: roamfs.SetProtection
-	(*ScheduledSnapshot)(nil), // 2: roamfs.ScheduledSnapshot
-	(*AccessGuard)(nil),       // 3: roamfs.AccessGuard
-	(*ProtectionStatus)(nil),  // 4: roamfs.ProtectionStatus
+	(OmissionCause)(0),        // 0: roamfs.OmissionCause
+	(*Protection)(nil),        // 1: roamfs.Protection
+	(*SetProtection)(nil),     // 2: roamfs.SetProtection
+	(*ScheduledSnapshot)(nil), // 3: roamfs.ScheduledSnapshot
+	(*Omission)(nil),          // 4: roamfs.Omission
+	(*AccessGuard)(nil),       // 5: roamfs.AccessGuard
+	(*ProtectionStatus)(nil),  // 6: roamfs.ProtectionStatus
 }
 var file_protection_proto_depIdxs = []int32{
-	0, // 0: roamfs.SetProtection.protection:type_name -> roamfs.Protection
-	0, // 1: roamfs.ProtectionStatus.protection:type_name -> roamfs.Protection
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 0: roamfs.SetProtection.protection:type_name -> roamfs.Protection
+	4, // 1: roamfs.ScheduledSnapshot.omissions:type_name -> roamfs.Omission
+	0, // 2: roamfs.Omission.cause:type_name -> roamfs.OmissionCause
+	1, // 3: roamfs.ProtectionStatus.protection:type_name -> roamfs.Protection
+	3, // 4: roamfs.ProtectionStatus.newest_snapshot:type_name -> roamfs.ScheduledSnapshot
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_protection_proto_init() }
@@ -487,18 +665,20 @@ func file_protection_proto_init() {
 	if File_protection_proto != nil {
 		return
 	}
+	file_protection_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_protection_proto_rawDesc), len(file_protection_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   5,
+			NumEnums:      1,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_protection_proto_goTypes,
 		DependencyIndexes: file_protection_proto_depIdxs,
+		EnumInfos:         file_protection_proto_enumTypes,
 		MessageInfos:      file_protection_proto_msgTypes,
 	}.Build()
 	File_protection_proto = out.File

@@ -749,7 +749,11 @@ type AddReferences struct {
 	Site       uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
 	References []*Reference           `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
 	// is_deferred leaves the copying of the extents to the site.
-	IsDeferred    bool `protobuf:"varint,3,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	IsDeferred bool `protobuf:"varint,3,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	// is_query stores nothing, from format version 5. TreeReply.pending_bytes sums the extents that site keeps for no holder.
+	IsQuery bool `protobuf:"varint,240,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
+	// required_bytes fails the request with ENOSPC if site cannot receive that many.
+	RequiredBytes uint64 `protobuf:"varint,241,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +807,20 @@ func (x *AddReferences) GetIsDeferred() bool {
 		return x.IsDeferred
 	}
 	return false
+}
+
+func (x *AddReferences) GetIsQuery() bool {
+	if x != nil {
+		return x.IsQuery
+	}
+	return false
+}
+
+func (x *AddReferences) GetRequiredBytes() uint64 {
+	if x != nil {
+		return x.RequiredBytes
+	}
+	return 0
 }
 
 // DetachChildren removes the links to directory, an unreferenced orphan, from those children that the receiver
@@ -1165,14 +1183,16 @@ const file_seal_proto_rawDesc = "" +
 	"\brefusals\x18\x05 \x03(\v2\x16.roamfs.CaptureRefusalR\brefusals\"B\n" +
 	"\x0eCaptureRefusal\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
-	"\x05errno\x18\x02 \x01(\rR\x05errno\"w\n" +
+	"\x05errno\x18\x02 \x01(\rR\x05errno\"\xbb\x01\n" +
 	"\rAddReferences\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x121\n" +
 	"\n" +
 	"references\x18\x02 \x03(\v2\x11.roamfs.ReferenceR\n" +
 	"references\x12\x1f\n" +
 	"\vis_deferred\x18\x03 \x01(\bR\n" +
-	"isDeferred\"J\n" +
+	"isDeferred\x12\x1a\n" +
+	"\bis_query\x18\xf0\x01 \x01(\bR\aisQuery\x12&\n" +
+	"\x0erequired_bytes\x18\xf1\x01 \x01(\x04R\rrequiredBytes\"J\n" +
 	"\x0eDetachChildren\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1a\n" +
 	"\bchildren\x18\x02 \x03(\x06R\bchildren\"\x80\x01\n" +
