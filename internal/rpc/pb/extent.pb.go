@@ -898,6 +898,8 @@ type ExtentLogPage struct {
 	// copied_versions has, by other voter, the latest map_version of a last page with is_caught_up
 	// and include_recent that the node had copied from that voter before it read its own log.
 	CopiedVersions map[uint32]uint64 `protobuf:"bytes,6,rep,name=copied_versions,json=copiedVersions,proto3" json:"copied_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// has_unread_disks states that the node has not caught up, and that a disk may have replicas which its log lacks.
+	HasUnreadDisks bool `protobuf:"varint,7,opt,name=has_unread_disks,json=hasUnreadDisks,proto3" json:"has_unread_disks,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -974,6 +976,13 @@ func (x *ExtentLogPage) GetCopiedVersions() map[uint32]uint64 {
 	return nil
 }
 
+func (x *ExtentLogPage) GetHasUnreadDisks() bool {
+	if x != nil {
+		return x.HasUnreadDisks
+	}
+	return false
+}
+
 type ExtentResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Code       ExtentCode             `protobuf:"varint,1,opt,name=code,proto3,enum=roamfs.ExtentCode" json:"code,omitempty"`
@@ -992,6 +1001,8 @@ type ExtentResponse struct {
 	CacheLimitBytes int64  `protobuf:"varint,9,opt,name=cache_limit_bytes,json=cacheLimitBytes,proto3" json:"cache_limit_bytes,omitempty"`
 	// is_refused answers warm: some blocks were not fetched, because the cache has no space for them.
 	IsRefused bool `protobuf:"varint,10,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// is_disk_offline, with EXTENT_CODE_UNAVAILABLE, states that a replica is on an offline disk that may return.
+	IsDiskOffline bool `protobuf:"varint,11,opt,name=is_disk_offline,json=isDiskOffline,proto3" json:"is_disk_offline,omitempty"`
 	// is_compressed states that data is compressed. Only the answer to a read_stored from another site has it.
 	IsCompressed bool `protobuf:"varint,130,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
 	// redirect_node, in the answer to a read, replaces the blocks. So many clients read them that this node should serve some.
@@ -1103,6 +1114,13 @@ func (x *ExtentResponse) GetIsRefused() bool {
 	return false
 }
 
+func (x *ExtentResponse) GetIsDiskOffline() bool {
+	if x != nil {
+		return x.IsDiskOffline
+	}
+	return false
+}
+
 func (x *ExtentResponse) GetIsCompressed() bool {
 	if x != nil {
 		return x.IsCompressed
@@ -1133,9 +1151,11 @@ func (x *ExtentResponse) GetData() []byte {
 
 // ExtentRecordHeader precedes the bytes of an extent in a segment file.
 type ExtentRecordHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claim         *ExtentClaim           `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
-	Checksums     []uint32               `protobuf:"fixed32,2,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Claim     *ExtentClaim           `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Checksums []uint32               `protobuf:"fixed32,2,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	// segment_key is random, and equal in all records of a segment, so that a scan takes no user data for a record. It is 0 before format 5.
+	SegmentKey    uint64 `protobuf:"fixed64,3,opt,name=segment_key,json=segmentKey,proto3" json:"segment_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1202,13 @@ func (x *ExtentRecordHeader) GetChecksums() []uint32 {
 		return x.Checksums
 	}
 	return nil
+}
+
+func (x *ExtentRecordHeader) GetSegmentKey() uint64 {
+	if x != nil {
+		return x.SegmentKey
+	}
+	return 0
 }
 
 // ExtentReplica is the index row of a stored extent.
@@ -2011,7 +2038,7 @@ const file_extent_proto_rawDesc = "" +
 	"\x0fExtentLogCursor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe2\x02\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x8c\x03\n" +
 	"\rExtentLogPage\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\x12/\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x17.roamfs.ExtentLogCursorR\x06cursor\x12\x19\n" +
@@ -2020,10 +2047,11 @@ const file_extent_proto_rawDesc = "" +
 	"mapVersion\x12 \n" +
 	"\fis_caught_up\x18\x05 \x01(\bR\n" +
 	"isCaughtUp\x12R\n" +
-	"\x0fcopied_versions\x18\x06 \x03(\v2).roamfs.ExtentLogPage.CopiedVersionsEntryR\x0ecopiedVersions\x1aA\n" +
+	"\x0fcopied_versions\x18\x06 \x03(\v2).roamfs.ExtentLogPage.CopiedVersionsEntryR\x0ecopiedVersions\x12(\n" +
+	"\x10has_unread_disks\x18\a \x01(\bR\x0ehasUnreadDisks\x1aA\n" +
 	"\x13CopiedVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf9\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x04\n" +
 	"\x0eExtentResponse\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.roamfs.ExtentCodeR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x129\n" +
@@ -2040,14 +2068,17 @@ const file_extent_proto_rawDesc = "" +
 	"\x11cache_limit_bytes\x18\t \x01(\x03R\x0fcacheLimitBytes\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\n" +
-	" \x01(\bR\tisRefused\x12$\n" +
+	" \x01(\bR\tisRefused\x12&\n" +
+	"\x0fis_disk_offline\x18\v \x01(\bR\risDiskOffline\x12$\n" +
 	"\ris_compressed\x18\x82\x01 \x01(\bR\fisCompressed\x12$\n" +
 	"\rredirect_node\x18\x83\x01 \x01(\rR\fredirectNode\x12\x1c\n" +
 	"\tchecksums\x18\x0e \x03(\aR\tchecksums\x12\x12\n" +
-	"\x04data\x18\x0f \x01(\fR\x04data\"]\n" +
+	"\x04data\x18\x0f \x01(\fR\x04data\"~\n" +
 	"\x12ExtentRecordHeader\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x1c\n" +
-	"\tchecksums\x18\x02 \x03(\aR\tchecksums\"\xb3\x02\n" +
+	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x12\x1f\n" +
+	"\vsegment_key\x18\x03 \x01(\x06R\n" +
+	"segmentKey\"\xb3\x02\n" +
 	"\rExtentReplica\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x1c\n" +
 	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x12\x18\n" +

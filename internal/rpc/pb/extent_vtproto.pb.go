@@ -317,6 +317,7 @@ func (m *ExtentLogPage) CloneVT() *ExtentLogPage {
 	r.HasMore = m.HasMore
 	r.MapVersion = m.MapVersion
 	r.IsCaughtUp = m.IsCaughtUp
+	r.HasUnreadDisks = m.HasUnreadDisks
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*ExtentClaim, len(rhs))
 		for k, v := range rhs {
@@ -355,6 +356,7 @@ func (m *ExtentResponse) CloneVT() *ExtentResponse {
 	r.CacheNode = m.CacheNode
 	r.CacheLimitBytes = m.CacheLimitBytes
 	r.IsRefused = m.IsRefused
+	r.IsDiskOffline = m.IsDiskOffline
 	r.IsCompressed = m.IsCompressed
 	r.RedirectNode = m.RedirectNode
 	if rhs := m.IsDurable; rhs != nil {
@@ -396,6 +398,7 @@ func (m *ExtentRecordHeader) CloneVT() *ExtentRecordHeader {
 	}
 	r := new(ExtentRecordHeader)
 	r.Claim = m.Claim.CloneVT()
+	r.SegmentKey = m.SegmentKey
 	if rhs := m.Checksums; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1509,6 +1512,16 @@ func (m *ExtentLogPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnreadDisks {
+		i--
+		if m.HasUnreadDisks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.CopiedVersions) > 0 {
 		for k := range m.CopiedVersions {
 			v := m.CopiedVersions[k]
@@ -1639,6 +1652,16 @@ func (m *ExtentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
+	if m.IsDiskOffline {
+		i--
+		if m.IsDiskOffline {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.IsRefused {
 		i--
 		if m.IsRefused {
@@ -1748,6 +1771,12 @@ func (m *ExtentRecordHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SegmentKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SegmentKey))
+		i--
+		dAtA[i] = 0x19
 	}
 	if len(m.Checksums) > 0 {
 		for iNdEx := len(m.Checksums) - 1; iNdEx >= 0; iNdEx-- {
@@ -2841,6 +2870,9 @@ func (m *ExtentLogPage) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.HasUnreadDisks {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2886,6 +2918,9 @@ func (m *ExtentResponse) SizeVT() (n int) {
 	if m.IsRefused {
 		n += 2
 	}
+	if m.IsDiskOffline {
+		n += 2
+	}
 	if len(m.Checksums) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Checksums)*4)) + len(m.Checksums)*4
 	}
@@ -2915,6 +2950,9 @@ func (m *ExtentRecordHeader) SizeVT() (n int) {
 	}
 	if len(m.Checksums) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Checksums)*4)) + len(m.Checksums)*4
+	}
+	if m.SegmentKey != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5226,6 +5264,26 @@ func (m *ExtentLogPage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CopiedVersions[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreadDisks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreadDisks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5564,6 +5622,26 @@ func (m *ExtentResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRefused = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskOffline", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskOffline = bool(v != 0)
 		case 14:
 			if wireType == 5 {
 				var v uint32
@@ -5828,6 +5906,16 @@ func (m *ExtentRecordHeader) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checksums", wireType)
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentKey", wireType)
+			}
+			m.SegmentKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SegmentKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9690,6 +9778,26 @@ func (m *ExtentLogPage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CopiedVersions[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreadDisks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreadDisks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10032,6 +10140,26 @@ func (m *ExtentResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRefused = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskOffline", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskOffline = bool(v != 0)
 		case 14:
 			if wireType == 5 {
 				var v uint32
@@ -10293,6 +10421,16 @@ func (m *ExtentRecordHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checksums", wireType)
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentKey", wireType)
+			}
+			m.SegmentKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SegmentKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
