@@ -4652,9 +4652,11 @@ func (x *CheckLoans) GetFragments() []uint64 {
 // AuditExtents asks what the sender's site must do with its replicas of extents. The reply has one
 // verdict per claim.
 type AuditExtents struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claims        []*ExtentClaim         `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
-	Site          uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Claims []*ExtentClaim         `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	Site   uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
+	// ignores_trash asks for the verdicts that would follow the discard of the trash of site. Nothing may be freed on them.
+	IgnoresTrash  bool `protobuf:"varint,460,opt,name=ignores_trash,json=ignoresTrash,proto3" json:"ignores_trash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4701,6 +4703,13 @@ func (x *AuditExtents) GetSite() uint32 {
 		return x.Site
 	}
 	return 0
+}
+
+func (x *AuditExtents) GetIgnoresTrash() bool {
+	if x != nil {
+		return x.IgnoresTrash
+	}
+	return false
 }
 
 // ExtentClaim is an extent with the file and the fence that it was stored under.
@@ -6106,10 +6115,11 @@ const file_message_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\tR\afailure\"*\n" +
 	"\n" +
 	"CheckLoans\x12\x1c\n" +
-	"\tfragments\x18\x01 \x03(\x06R\tfragments\"O\n" +
+	"\tfragments\x18\x01 \x03(\x06R\tfragments\"u\n" +
 	"\fAuditExtents\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\rR\x04site\"_\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\x12$\n" +
+	"\rignores_trash\x18\xcc\x03 \x01(\bR\fignoresTrash\"_\n" +
 	"\vExtentClaim\x12&\n" +
 	"\x06extent\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x14\n" +

@@ -1600,6 +1600,7 @@ func (m *AuditExtents) CloneVT() *AuditExtents {
 	}
 	r := new(AuditExtents)
 	r.Site = m.Site
+	r.IgnoresTrash = m.IgnoresTrash
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*ExtentClaim, len(rhs))
 		for k, v := range rhs {
@@ -6712,6 +6713,18 @@ func (m *AuditExtents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IgnoresTrash {
+		i--
+		if m.IgnoresTrash {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Site != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Site))
 		i--
@@ -9630,6 +9643,9 @@ func (m *AuditExtents) SizeVT() (n int) {
 	}
 	if m.Site != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Site))
+	}
+	if m.IgnoresTrash {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20168,6 +20184,26 @@ func (m *AuditExtents) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresTrash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresTrash = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32359,6 +32395,26 @@ func (m *AuditExtents) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresTrash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresTrash = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1489,7 +1489,13 @@ type Capacity struct {
 	FragmentCount uint64 `protobuf:"varint,100,opt,name=fragment_count,json=fragmentCount,proto3" json:"fragment_count,omitempty"`
 	FragmentBytes uint64 `protobuf:"varint,101,opt,name=fragment_bytes,json=fragmentBytes,proto3" json:"fragment_bytes,omitempty"`
 	// trash_bytes is the file data in the trash of the shards that the node leads. The site frees it on demand.
-	TrashBytes    uint64 `protobuf:"varint,250,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
+	TrashBytes uint64 `protobuf:"varint,250,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
+	// trash_row_bytes is the size of that trash in one replica's state database.
+	TrashRowBytes uint64 `protobuf:"varint,460,opt,name=trash_row_bytes,json=trashRowBytes,proto3" json:"trash_row_bytes,omitempty"`
+	// includes_rows states that the state database takes its space from available_bytes.
+	IncludesRows bool `protobuf:"varint,461,opt,name=includes_rows,json=includesRows,proto3" json:"includes_rows,omitempty"`
+	// awaits_discard states that the node is full, and that the trash will give it space.
+	AwaitsDiscard bool `protobuf:"varint,462,opt,name=awaits_discard,json=awaitsDiscard,proto3" json:"awaits_discard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1557,6 +1563,27 @@ func (x *Capacity) GetTrashBytes() uint64 {
 		return x.TrashBytes
 	}
 	return 0
+}
+
+func (x *Capacity) GetTrashRowBytes() uint64 {
+	if x != nil {
+		return x.TrashRowBytes
+	}
+	return 0
+}
+
+func (x *Capacity) GetIncludesRows() bool {
+	if x != nil {
+		return x.IncludesRows
+	}
+	return false
+}
+
+func (x *Capacity) GetAwaitsDiscard() bool {
+	if x != nil {
+		return x.AwaitsDiscard
+	}
+	return false
 }
 
 type Leadership struct {
@@ -1747,7 +1774,7 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x0flearner_version\x18\x02 \x01(\x04R\x0elearnerVersion\x12\"\n" +
 	"\ris_extent_set\x18\x03 \x01(\bR\visExtentSet\x12)\n" +
 	"\x10uncopied_version\x18\x04 \x01(\x04R\x0funcopiedVersion\x12&\n" +
-	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\"\xc4\x01\n" +
+	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\"\xbb\x02\n" +
 	"\bCapacity\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
@@ -1755,7 +1782,10 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x0efragment_count\x18d \x01(\x04R\rfragmentCount\x12%\n" +
 	"\x0efragment_bytes\x18e \x01(\x04R\rfragmentBytes\x12 \n" +
 	"\vtrash_bytes\x18\xfa\x01 \x01(\x04R\n" +
-	"trashBytes\"6\n" +
+	"trashBytes\x12'\n" +
+	"\x0ftrash_row_bytes\x18\xcc\x03 \x01(\x04R\rtrashRowBytes\x12$\n" +
+	"\rincludes_rows\x18\xcd\x03 \x01(\bR\fincludesRows\x12&\n" +
+	"\x0eawaits_discard\x18\xce\x03 \x01(\bR\rawaitsDiscard\"6\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +

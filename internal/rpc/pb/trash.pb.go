@@ -73,7 +73,59 @@ func (TrashReason) EnumDescriptor() ([]byte, []int) {
 	return file_trash_proto_rawDescGZIP(), []int{0}
 }
 
-// TrashEntry is an immutable copy of the committed state that a name had before a change. It stays in the shard of
+// DiscardClass orders the discard of the entries of one user.
+type DiscardClass int32
+
+const (
+	// A later entry of its shard has the same name.
+	DiscardClass_DISCARD_CLASS_SUPERSEDED   DiscardClass = 0
+	DiscardClass_DISCARD_CLASS_LAST_VERSION DiscardClass = 1
+	// It is a tombstone, or that of a directory or an empty file.
+	DiscardClass_DISCARD_CLASS_WITHOUT_CONTENT DiscardClass = 2
+)
+
+// Enum value maps for DiscardClass.
+var (
+	DiscardClass_name = map[int32]string{
+		0: "DISCARD_CLASS_SUPERSEDED",
+		1: "DISCARD_CLASS_LAST_VERSION",
+		2: "DISCARD_CLASS_WITHOUT_CONTENT",
+	}
+	DiscardClass_value = map[string]int32{
+		"DISCARD_CLASS_SUPERSEDED":      0,
+		"DISCARD_CLASS_LAST_VERSION":    1,
+		"DISCARD_CLASS_WITHOUT_CONTENT": 2,
+	}
+)
+
+func (x DiscardClass) Enum() *DiscardClass {
+	p := new(DiscardClass)
+	*p = x
+	return p
+}
+
+func (x DiscardClass) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiscardClass) Descriptor() protoreflect.EnumDescriptor {
+	return file_trash_proto_enumTypes[1].Descriptor()
+}
+
+func (DiscardClass) Type() protoreflect.EnumType {
+	return &file_trash_proto_enumTypes[1]
+}
+
+func (x DiscardClass) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiscardClass.Descriptor instead.
+func (DiscardClass) EnumDescriptor() ([]byte, []int) {
+	return file_trash_proto_rawDescGZIP(), []int{1}
+}
+
+// TrashEntry is a copy of the committed state that a name had before a change. It stays in the shard of
 // inode.id, at the site that owned that fragment then.
 type TrashEntry struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -96,7 +148,14 @@ type TrashEntry struct {
 	// shared_bytes is the part of extent_bytes that another name, file, snapshot or entry may have had at time_ns.
 	SharedBytes uint64 `protobuf:"varint,255,opt,name=shared_bytes,json=sharedBytes,proto3" json:"shared_bytes,omitempty"`
 	// locked_file is that of the remover's Credentials.
-	LockedFile    uint64 `protobuf:"fixed64,330,opt,name=locked_file,json=lockedFile,proto3" json:"locked_file,omitempty"`
+	LockedFile uint64 `protobuf:"fixed64,330,opt,name=locked_file,json=lockedFile,proto3" json:"locked_file,omitempty"`
+	// The remaining fields need format 5.
+	// row_bytes is about the size of the entry in the state database, with its inline content.
+	RowBytes uint64 `protobuf:"varint,460,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	// tracks_references states that shared_bytes follows the references to the extents of its own file.
+	TracksReferences bool `protobuf:"varint,461,opt,name=tracks_references,json=tracksReferences,proto3" json:"tracks_references,omitempty"`
+	// is_discarded marks a tombstone. It has no content, and tells a restore what is missing.
+	IsDiscarded   bool `protobuf:"varint,462,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +281,27 @@ func (x *TrashEntry) GetLockedFile() uint64 {
 	return 0
 }
 
+func (x *TrashEntry) GetRowBytes() uint64 {
+	if x != nil {
+		return x.RowBytes
+	}
+	return 0
+}
+
+func (x *TrashEntry) GetTracksReferences() bool {
+	if x != nil {
+		return x.TracksReferences
+	}
+	return false
+}
+
+func (x *TrashEntry) GetIsDiscarded() bool {
+	if x != nil {
+		return x.IsDiscarded
+	}
+	return false
+}
+
 type TrashContent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	InlineContent []byte                 `protobuf:"bytes,1,opt,name=inline_content,json=inlineContent,proto3" json:"inline_content,omitempty"`
@@ -286,6 +366,9 @@ type TrashRequest struct {
 	//	*TrashRequest_ReadContent
 	//	*TrashRequest_ListOldest
 	//	*TrashRequest_DiscardThrough
+	//	*TrashRequest_ListUsage
+	//	*TrashRequest_ListCandidates
+	//	*TrashRequest_Discard
 	Kind          isTrashRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -380,6 +463,33 @@ func (x *TrashRequest) GetDiscardThrough() uint64 {
 	return 0
 }
 
+func (x *TrashRequest) GetListUsage() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*TrashRequest_ListUsage); ok {
+			return x.ListUsage
+		}
+	}
+	return false
+}
+
+func (x *TrashRequest) GetListCandidates() *ListDiscardCandidates {
+	if x != nil {
+		if x, ok := x.Kind.(*TrashRequest_ListCandidates); ok {
+			return x.ListCandidates
+		}
+	}
+	return nil
+}
+
+func (x *TrashRequest) GetDiscard() *DiscardTrash {
+	if x != nil {
+		if x, ok := x.Kind.(*TrashRequest_Discard); ok {
+			return x.Discard
+		}
+	}
+	return nil
+}
+
 type isTrashRequest_Kind interface {
 	isTrashRequest_Kind()
 }
@@ -409,6 +519,19 @@ type TrashRequest_DiscardThrough struct {
 	DiscardThrough uint64 `protobuf:"varint,6,opt,name=discard_through,json=discardThrough,proto3,oneof"`
 }
 
+type TrashRequest_ListUsage struct {
+	// From format 5 on, these replace the previous two.
+	ListUsage bool `protobuf:"varint,460,opt,name=list_usage,json=listUsage,proto3,oneof"`
+}
+
+type TrashRequest_ListCandidates struct {
+	ListCandidates *ListDiscardCandidates `protobuf:"bytes,461,opt,name=list_candidates,json=listCandidates,proto3,oneof"`
+}
+
+type TrashRequest_Discard struct {
+	Discard *DiscardTrash `protobuf:"bytes,462,opt,name=discard,proto3,oneof"`
+}
+
 func (*TrashRequest_ListDirectories) isTrashRequest_Kind() {}
 
 func (*TrashRequest_ListEntries) isTrashRequest_Kind() {}
@@ -419,19 +542,261 @@ func (*TrashRequest_ListOldest) isTrashRequest_Kind() {}
 
 func (*TrashRequest_DiscardThrough) isTrashRequest_Kind() {}
 
+func (*TrashRequest_ListUsage) isTrashRequest_Kind() {}
+
+func (*TrashRequest_ListCandidates) isTrashRequest_Kind() {}
+
+func (*TrashRequest_Discard) isTrashRequest_Kind() {}
+
+// TrashUsage sums the entries with one TrashEntry.uid.
+type TrashUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	ExtentBytes   uint64                 `protobuf:"varint,2,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
+	RowBytes      uint64                 `protobuf:"varint,3,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashUsage) Reset() {
+	*x = TrashUsage{}
+	mi := &file_trash_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashUsage) ProtoMessage() {}
+
+func (x *TrashUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_trash_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashUsage.ProtoReflect.Descriptor instead.
+func (*TrashUsage) Descriptor() ([]byte, []int) {
+	return file_trash_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TrashUsage) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *TrashUsage) GetExtentBytes() uint64 {
+	if x != nil {
+		return x.ExtentBytes
+	}
+	return 0
+}
+
+func (x *TrashUsage) GetRowBytes() uint64 {
+	if x != nil {
+		return x.RowBytes
+	}
+	return 0
+}
+
+// ListDiscardCandidates asks for up to max_count entries of uid and class with numbers above after, oldest first.
+type ListDiscardCandidates struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Uid             uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Class           DiscardClass           `protobuf:"varint,2,opt,name=class,proto3,enum=roamfs.DiscardClass" json:"class,omitempty"`
+	After           uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	MaxCount        uint32                 `protobuf:"varint,4,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	RequiresExtents bool                   `protobuf:"varint,5,opt,name=requires_extents,json=requiresExtents,proto3" json:"requires_extents,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ListDiscardCandidates) Reset() {
+	*x = ListDiscardCandidates{}
+	mi := &file_trash_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDiscardCandidates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDiscardCandidates) ProtoMessage() {}
+
+func (x *ListDiscardCandidates) ProtoReflect() protoreflect.Message {
+	mi := &file_trash_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDiscardCandidates.ProtoReflect.Descriptor instead.
+func (*ListDiscardCandidates) Descriptor() ([]byte, []int) {
+	return file_trash_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListDiscardCandidates) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *ListDiscardCandidates) GetClass() DiscardClass {
+	if x != nil {
+		return x.Class
+	}
+	return DiscardClass_DISCARD_CLASS_SUPERSEDED
+}
+
+func (x *ListDiscardCandidates) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ListDiscardCandidates) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
+func (x *ListDiscardCandidates) GetRequiresExtents() bool {
+	if x != nil {
+		return x.RequiresExtents
+	}
+	return false
+}
+
+type DiscardCandidate struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	TimeNs int64                  `protobuf:"fixed64,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// extent_bytes is its part of TrashUsage.extent_bytes.
+	ExtentBytes uint64 `protobuf:"varint,3,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
+	// row_bytes is what its discard frees in each replica of the shard, at the latest once is_recent has ended.
+	RowBytes uint64 `protobuf:"varint,4,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	// extents has those at the site. It can omit some of a large file.
+	Extents []*Extent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
+	// is_recent states that its file may still have its extents, and will release them within seconds unless it is open.
+	IsRecent bool `protobuf:"varint,6,opt,name=is_recent,json=isRecent,proto3" json:"is_recent,omitempty"`
+	// are_rows_held states the same of its inline content.
+	AreRowsHeld   bool `protobuf:"varint,7,opt,name=are_rows_held,json=areRowsHeld,proto3" json:"are_rows_held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardCandidate) Reset() {
+	*x = DiscardCandidate{}
+	mi := &file_trash_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardCandidate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardCandidate) ProtoMessage() {}
+
+func (x *DiscardCandidate) ProtoReflect() protoreflect.Message {
+	mi := &file_trash_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardCandidate.ProtoReflect.Descriptor instead.
+func (*DiscardCandidate) Descriptor() ([]byte, []int) {
+	return file_trash_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DiscardCandidate) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *DiscardCandidate) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *DiscardCandidate) GetExtentBytes() uint64 {
+	if x != nil {
+		return x.ExtentBytes
+	}
+	return 0
+}
+
+func (x *DiscardCandidate) GetRowBytes() uint64 {
+	if x != nil {
+		return x.RowBytes
+	}
+	return 0
+}
+
+func (x *DiscardCandidate) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+func (x *DiscardCandidate) GetIsRecent() bool {
+	if x != nil {
+		return x.IsRecent
+	}
+	return false
+}
+
+func (x *DiscardCandidate) GetAreRowsHeld() bool {
+	if x != nil {
+		return x.AreRowsHeld
+	}
+	return false
+}
+
 type ListTrash struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// links is sorted by directory and name. An empty name matches all.
 	Links []*ParentLink `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
 	// cursor is that of the previous reply.
-	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor             []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	IncludesTombstones bool   `protobuf:"varint,460,opt,name=includes_tombstones,json=includesTombstones,proto3" json:"includes_tombstones,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListTrash) Reset() {
 	*x = ListTrash{}
-	mi := &file_trash_proto_msgTypes[3]
+	mi := &file_trash_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +808,7 @@ func (x *ListTrash) String() string {
 func (*ListTrash) ProtoMessage() {}
 
 func (x *ListTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[3]
+	mi := &file_trash_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +821,7 @@ func (x *ListTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrash.ProtoReflect.Descriptor instead.
 func (*ListTrash) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{3}
+	return file_trash_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListTrash) GetLinks() []*ParentLink {
@@ -473,6 +838,13 @@ func (x *ListTrash) GetCursor() []byte {
 	return nil
 }
 
+func (x *ListTrash) GetIncludesTombstones() bool {
+	if x != nil {
+		return x.IncludesTombstones
+	}
+	return false
+}
+
 type TrashReply struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Directories []uint64               `protobuf:"fixed64,1,rep,packed,name=directories,proto3" json:"directories,omitempty"`
@@ -484,14 +856,18 @@ type TrashReply struct {
 	// extents are those of the discarded entries at the site.
 	Extents []*Extent `protobuf:"bytes,6,rep,name=extents,proto3" json:"extents,omitempty"`
 	// is_last_held answers list_oldest. The discard of the last of entries would free nothing yet, because its file is about to be deleted.
-	IsLastHeld    bool `protobuf:"varint,7,opt,name=is_last_held,json=isLastHeld,proto3" json:"is_last_held,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLastHeld bool                `protobuf:"varint,7,opt,name=is_last_held,json=isLastHeld,proto3" json:"is_last_held,omitempty"`
+	Usage      []*TrashUsage       `protobuf:"bytes,460,rep,name=usage,proto3" json:"usage,omitempty"`
+	Candidates []*DiscardCandidate `protobuf:"bytes,461,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// forgotten_time_ns answers list_directories. It is the latest time_ns of a removal that has neither expired nor left a tombstone, or 0.
+	ForgottenTimeNs int64 `protobuf:"fixed64,462,opt,name=forgotten_time_ns,json=forgottenTimeNs,proto3" json:"forgotten_time_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TrashReply) Reset() {
 	*x = TrashReply{}
-	mi := &file_trash_proto_msgTypes[4]
+	mi := &file_trash_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +879,7 @@ func (x *TrashReply) String() string {
 func (*TrashReply) ProtoMessage() {}
 
 func (x *TrashReply) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[4]
+	mi := &file_trash_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +892,7 @@ func (x *TrashReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashReply.ProtoReflect.Descriptor instead.
 func (*TrashReply) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{4}
+	return file_trash_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TrashReply) GetDirectories() []uint64 {
@@ -568,17 +944,42 @@ func (x *TrashReply) GetIsLastHeld() bool {
 	return false
 }
 
+func (x *TrashReply) GetUsage() []*TrashUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *TrashReply) GetCandidates() []*DiscardCandidate {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+func (x *TrashReply) GetForgottenTimeNs() int64 {
+	if x != nil {
+		return x.ForgottenTimeNs
+	}
+	return 0
+}
+
 // DiscardTrash deletes those of the numbered entries that exist.
 type DiscardTrash struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Numbers       []uint64               `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Numbers []uint64               `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	// The remaining fields need format 5. The entries of emptied become tombstones.
+	Emptied []uint64 `protobuf:"varint,460,rep,packed,name=emptied,proto3" json:"emptied,omitempty"`
+	// The entries of forgotten are deleted too, and raise TrashReply.forgotten_time_ns.
+	Forgotten     []uint64 `protobuf:"varint,461,rep,packed,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiscardTrash) Reset() {
 	*x = DiscardTrash{}
-	mi := &file_trash_proto_msgTypes[5]
+	mi := &file_trash_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +991,7 @@ func (x *DiscardTrash) String() string {
 func (*DiscardTrash) ProtoMessage() {}
 
 func (x *DiscardTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[5]
+	mi := &file_trash_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +1004,7 @@ func (x *DiscardTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardTrash.ProtoReflect.Descriptor instead.
 func (*DiscardTrash) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{5}
+	return file_trash_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiscardTrash) GetNumbers() []uint64 {
@@ -613,11 +1014,25 @@ func (x *DiscardTrash) GetNumbers() []uint64 {
 	return nil
 }
 
+func (x *DiscardTrash) GetEmptied() []uint64 {
+	if x != nil {
+		return x.Emptied
+	}
+	return nil
+}
+
+func (x *DiscardTrash) GetForgotten() []uint64 {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
 var File_trash_proto protoreflect.FileDescriptor
 
 const file_trash_proto_rawDesc = "" +
 	"\n" +
-	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xd0\x03\n" +
+	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xc0\x04\n" +
 	"\n" +
 	"TrashEntry\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.roamfs.TrashKeyR\x03key\x12&\n" +
@@ -634,10 +1049,13 @@ const file_trash_proto_rawDesc = "" +
 	"\rforeign_sites\x18\v \x01(\rR\fforeignSites\x12\"\n" +
 	"\fshared_bytes\x18\xff\x01 \x01(\x04R\vsharedBytes\x12 \n" +
 	"\vlocked_file\x18\xca\x02 \x01(\x06R\n" +
-	"lockedFile\"\\\n" +
+	"lockedFile\x12\x1c\n" +
+	"\trow_bytes\x18\xcc\x03 \x01(\x04R\browBytes\x12,\n" +
+	"\x11tracks_references\x18\xcd\x03 \x01(\bR\x10tracksReferences\x12\"\n" +
+	"\fis_discarded\x18\xce\x03 \x01(\bR\visDiscarded\"\\\n" +
 	"\fTrashContent\x12%\n" +
 	"\x0einline_content\x18\x01 \x01(\fR\rinlineContent\x12%\n" +
-	"\x06slices\x18\x02 \x03(\v2\r.roamfs.SliceR\x06slices\"\x82\x02\n" +
+	"\x06slices\x18\x02 \x03(\v2\r.roamfs.SliceR\x06slices\"\xa2\x03\n" +
 	"\fTrashRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12+\n" +
 	"\x10list_directories\x18\x02 \x01(\x06H\x00R\x0flistDirectories\x126\n" +
@@ -645,11 +1063,35 @@ const file_trash_proto_rawDesc = "" +
 	"\fread_content\x18\x04 \x01(\x04H\x00R\vreadContent\x12!\n" +
 	"\vlist_oldest\x18\x05 \x01(\x04H\x00R\n" +
 	"listOldest\x12)\n" +
-	"\x0fdiscard_through\x18\x06 \x01(\x04H\x00R\x0ediscardThroughB\x06\n" +
-	"\x04kind\"M\n" +
+	"\x0fdiscard_through\x18\x06 \x01(\x04H\x00R\x0ediscardThrough\x12 \n" +
+	"\n" +
+	"list_usage\x18\xcc\x03 \x01(\bH\x00R\tlistUsage\x12I\n" +
+	"\x0flist_candidates\x18\xcd\x03 \x01(\v2\x1d.roamfs.ListDiscardCandidatesH\x00R\x0elistCandidates\x121\n" +
+	"\adiscard\x18\xce\x03 \x01(\v2\x14.roamfs.DiscardTrashH\x00R\adiscardB\x06\n" +
+	"\x04kind\"^\n" +
+	"\n" +
+	"TrashUsage\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12!\n" +
+	"\fextent_bytes\x18\x02 \x01(\x04R\vextentBytes\x12\x1b\n" +
+	"\trow_bytes\x18\x03 \x01(\x04R\browBytes\"\xb3\x01\n" +
+	"\x15ListDiscardCandidates\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12*\n" +
+	"\x05class\x18\x02 \x01(\x0e2\x14.roamfs.DiscardClassR\x05class\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x1b\n" +
+	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\x12)\n" +
+	"\x10requires_extents\x18\x05 \x01(\bR\x0frequiresExtents\"\xee\x01\n" +
+	"\x10DiscardCandidate\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
+	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12!\n" +
+	"\fextent_bytes\x18\x03 \x01(\x04R\vextentBytes\x12\x1b\n" +
+	"\trow_bytes\x18\x04 \x01(\x04R\browBytes\x12(\n" +
+	"\aextents\x18\x05 \x03(\v2\x0e.roamfs.ExtentR\aextents\x12\x1b\n" +
+	"\tis_recent\x18\x06 \x01(\bR\bisRecent\x12\"\n" +
+	"\rare_rows_held\x18\a \x01(\bR\vareRowsHeld\"\x7f\n" +
 	"\tListTrash\x12(\n" +
 	"\x05links\x18\x01 \x03(\v2\x12.roamfs.ParentLinkR\x05links\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x8b\x02\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x120\n" +
+	"\x13includes_tombstones\x18\xcc\x03 \x01(\bR\x12includesTombstones\"\x9e\x03\n" +
 	"\n" +
 	"TrashReply\x12 \n" +
 	"\vdirectories\x18\x01 \x03(\x06R\vdirectories\x12,\n" +
@@ -659,13 +1101,24 @@ const file_trash_proto_rawDesc = "" +
 	"\acontent\x18\x05 \x01(\v2\x14.roamfs.TrashContentR\acontent\x12(\n" +
 	"\aextents\x18\x06 \x03(\v2\x0e.roamfs.ExtentR\aextents\x12 \n" +
 	"\fis_last_held\x18\a \x01(\bR\n" +
-	"isLastHeld\"(\n" +
+	"isLastHeld\x12)\n" +
+	"\x05usage\x18\xcc\x03 \x03(\v2\x12.roamfs.TrashUsageR\x05usage\x129\n" +
+	"\n" +
+	"candidates\x18\xcd\x03 \x03(\v2\x18.roamfs.DiscardCandidateR\n" +
+	"candidates\x12+\n" +
+	"\x11forgotten_time_ns\x18\xce\x03 \x01(\x10R\x0fforgottenTimeNs\"b\n" +
 	"\fDiscardTrash\x12\x18\n" +
-	"\anumbers\x18\x01 \x03(\x04R\anumbers*^\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12\x19\n" +
+	"\aemptied\x18\xcc\x03 \x03(\x04R\aemptied\x12\x1d\n" +
+	"\tforgotten\x18\xcd\x03 \x03(\x04R\tforgotten*^\n" +
 	"\vTrashReason\x12\x18\n" +
 	"\x14TRASH_REASON_REMOVED\x10\x00\x12\x19\n" +
 	"\x15TRASH_REASON_REPLACED\x10\x01\x12\x1a\n" +
-	"\x16TRASH_REASON_TRUNCATED\x10\x02B1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	"\x16TRASH_REASON_TRUNCATED\x10\x02*o\n" +
+	"\fDiscardClass\x12\x1c\n" +
+	"\x18DISCARD_CLASS_SUPERSEDED\x10\x00\x12\x1e\n" +
+	"\x1aDISCARD_CLASS_LAST_VERSION\x10\x01\x12!\n" +
+	"\x1dDISCARD_CLASS_WITHOUT_CONTENT\x10\x02B1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_trash_proto_rawDescOnce sync.Once
@@ -679,39 +1132,49 @@ func file_trash_proto_rawDescGZIP() []byte {
 	return file_trash_proto_rawDescData
 }
 
-var file_trash_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_trash_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_trash_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_trash_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_trash_proto_goTypes = []any{
-	(TrashReason)(0),     // 0: roamfs.TrashReason
-	(*TrashEntry)(nil),   // 1: roamfs.TrashEntry
-	(*TrashContent)(nil), // 2: roamfs.TrashContent
-	(*TrashRequest)(nil), // 3: roamfs.TrashRequest
-	(*ListTrash)(nil),    // 4: roamfs.ListTrash
-	(*TrashReply)(nil),   // 5: roamfs.TrashReply
-	(*DiscardTrash)(nil), // 6: roamfs.DiscardTrash
-	(*TrashKey)(nil),     // 7: roamfs.TrashKey
-	(*ParentLink)(nil),   // 8: roamfs.ParentLink
-	(*Inode)(nil),        // 9: roamfs.Inode
-	(*Slice)(nil),        // 10: roamfs.Slice
-	(*Extent)(nil),       // 11: roamfs.Extent
+	(TrashReason)(0),              // 0: roamfs.TrashReason
+	(DiscardClass)(0),             // 1: roamfs.DiscardClass
+	(*TrashEntry)(nil),            // 2: roamfs.TrashEntry
+	(*TrashContent)(nil),          // 3: roamfs.TrashContent
+	(*TrashRequest)(nil),          // 4: roamfs.TrashRequest
+	(*TrashUsage)(nil),            // 5: roamfs.TrashUsage
+	(*ListDiscardCandidates)(nil), // 6: roamfs.ListDiscardCandidates
+	(*DiscardCandidate)(nil),      // 7: roamfs.DiscardCandidate
+	(*ListTrash)(nil),             // 8: roamfs.ListTrash
+	(*TrashReply)(nil),            // 9: roamfs.TrashReply
+	(*DiscardTrash)(nil),          // 10: roamfs.DiscardTrash
+	(*TrashKey)(nil),              // 11: roamfs.TrashKey
+	(*ParentLink)(nil),            // 12: roamfs.ParentLink
+	(*Inode)(nil),                 // 13: roamfs.Inode
+	(*Slice)(nil),                 // 14: roamfs.Slice
+	(*Extent)(nil),                // 15: roamfs.Extent
 }
 var file_trash_proto_depIdxs = []int32{
-	7,  // 0: roamfs.TrashEntry.key:type_name -> roamfs.TrashKey
-	8,  // 1: roamfs.TrashEntry.link:type_name -> roamfs.ParentLink
+	11, // 0: roamfs.TrashEntry.key:type_name -> roamfs.TrashKey
+	12, // 1: roamfs.TrashEntry.link:type_name -> roamfs.ParentLink
 	0,  // 2: roamfs.TrashEntry.reason:type_name -> roamfs.TrashReason
-	9,  // 3: roamfs.TrashEntry.inode:type_name -> roamfs.Inode
-	9,  // 4: roamfs.TrashEntry.directory:type_name -> roamfs.Inode
-	10, // 5: roamfs.TrashContent.slices:type_name -> roamfs.Slice
-	4,  // 6: roamfs.TrashRequest.list_entries:type_name -> roamfs.ListTrash
-	8,  // 7: roamfs.ListTrash.links:type_name -> roamfs.ParentLink
-	1,  // 8: roamfs.TrashReply.entries:type_name -> roamfs.TrashEntry
-	2,  // 9: roamfs.TrashReply.content:type_name -> roamfs.TrashContent
-	11, // 10: roamfs.TrashReply.extents:type_name -> roamfs.Extent
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 3: roamfs.TrashEntry.inode:type_name -> roamfs.Inode
+	13, // 4: roamfs.TrashEntry.directory:type_name -> roamfs.Inode
+	14, // 5: roamfs.TrashContent.slices:type_name -> roamfs.Slice
+	8,  // 6: roamfs.TrashRequest.list_entries:type_name -> roamfs.ListTrash
+	6,  // 7: roamfs.TrashRequest.list_candidates:type_name -> roamfs.ListDiscardCandidates
+	10, // 8: roamfs.TrashRequest.discard:type_name -> roamfs.DiscardTrash
+	1,  // 9: roamfs.ListDiscardCandidates.class:type_name -> roamfs.DiscardClass
+	15, // 10: roamfs.DiscardCandidate.extents:type_name -> roamfs.Extent
+	12, // 11: roamfs.ListTrash.links:type_name -> roamfs.ParentLink
+	2,  // 12: roamfs.TrashReply.entries:type_name -> roamfs.TrashEntry
+	3,  // 13: roamfs.TrashReply.content:type_name -> roamfs.TrashContent
+	15, // 14: roamfs.TrashReply.extents:type_name -> roamfs.Extent
+	5,  // 15: roamfs.TrashReply.usage:type_name -> roamfs.TrashUsage
+	7,  // 16: roamfs.TrashReply.candidates:type_name -> roamfs.DiscardCandidate
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_trash_proto_init() }
@@ -726,14 +1189,17 @@ func file_trash_proto_init() {
 		(*TrashRequest_ReadContent)(nil),
 		(*TrashRequest_ListOldest)(nil),
 		(*TrashRequest_DiscardThrough)(nil),
+		(*TrashRequest_ListUsage)(nil),
+		(*TrashRequest_ListCandidates)(nil),
+		(*TrashRequest_Discard)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_trash_proto_rawDesc), len(file_trash_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   6,
+			NumEnums:      2,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
