@@ -146,8 +146,10 @@ type Inode struct {
 	Quota *Quota `protobuf:"bytes,280,opt,name=quota,proto3" json:"quota,omitempty"`
 	// exposure_time_ns is that of the latest change of this directory that may have let more users list or search it, or 0.
 	ExposureTimeNs int64 `protobuf:"fixed64,255,opt,name=exposure_time_ns,json=exposureTimeNs,proto3" json:"exposure_time_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// removal_run is absent unless the latest change of the entries of this directory was a removal with a trash. It needs format 5.
+	RemovalRun    *RemovalRun `protobuf:"bytes,460,opt,name=removal_run,json=removalRun,proto3" json:"removal_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inode) Reset() {
@@ -460,6 +462,74 @@ func (x *Inode) GetExposureTimeNs() int64 {
 	return 0
 }
 
+func (x *Inode) GetRemovalRun() *RemovalRun {
+	if x != nil {
+		return x.RemovalRun
+	}
+	return nil
+}
+
+// RemovalRun counts the consecutive removals of one TrashEntry.remover in a directory. The first had start_time_ns.
+type RemovalRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Remover       uint64                 `protobuf:"fixed64,1,opt,name=remover,proto3" json:"remover,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	StartTimeNs   int64                  `protobuf:"fixed64,3,opt,name=start_time_ns,json=startTimeNs,proto3" json:"start_time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovalRun) Reset() {
+	*x = RemovalRun{}
+	mi := &file_fragment_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovalRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovalRun) ProtoMessage() {}
+
+func (x *RemovalRun) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovalRun.ProtoReflect.Descriptor instead.
+func (*RemovalRun) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RemovalRun) GetRemover() uint64 {
+	if x != nil {
+		return x.Remover
+	}
+	return 0
+}
+
+func (x *RemovalRun) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *RemovalRun) GetStartTimeNs() int64 {
+	if x != nil {
+		return x.StartTimeNs
+	}
+	return 0
+}
+
 // TrashKey identifies a TrashEntry within a shard number. A site's numbers start at 1, and increase with each entry.
 type TrashKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -471,7 +541,7 @@ type TrashKey struct {
 
 func (x *TrashKey) Reset() {
 	*x = TrashKey{}
-	mi := &file_fragment_proto_msgTypes[1]
+	mi := &file_fragment_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +553,7 @@ func (x *TrashKey) String() string {
 func (*TrashKey) ProtoMessage() {}
 
 func (x *TrashKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[1]
+	mi := &file_fragment_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +566,7 @@ func (x *TrashKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashKey.ProtoReflect.Descriptor instead.
 func (*TrashKey) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{1}
+	return file_fragment_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TrashKey) GetSite() uint32 {
@@ -543,7 +613,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_fragment_proto_msgTypes[2]
+	mi := &file_fragment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +625,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[2]
+	mi := &file_fragment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +638,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{2}
+	return file_fragment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Seal) GetInlineManifest() []byte {
@@ -680,7 +750,7 @@ type SealShare struct {
 
 func (x *SealShare) Reset() {
 	*x = SealShare{}
-	mi := &file_fragment_proto_msgTypes[3]
+	mi := &file_fragment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +762,7 @@ func (x *SealShare) String() string {
 func (*SealShare) ProtoMessage() {}
 
 func (x *SealShare) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[3]
+	mi := &file_fragment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +775,7 @@ func (x *SealShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealShare.ProtoReflect.Descriptor instead.
 func (*SealShare) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{3}
+	return file_fragment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SealShare) GetSite() uint32 {
@@ -745,7 +815,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_fragment_proto_msgTypes[4]
+	mi := &file_fragment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +827,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[4]
+	mi := &file_fragment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +840,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{4}
+	return file_fragment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Freeze) GetDraft() uint64 {
@@ -811,7 +881,7 @@ type ParentLink struct {
 
 func (x *ParentLink) Reset() {
 	*x = ParentLink{}
-	mi := &file_fragment_proto_msgTypes[5]
+	mi := &file_fragment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +893,7 @@ func (x *ParentLink) String() string {
 func (*ParentLink) ProtoMessage() {}
 
 func (x *ParentLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[5]
+	mi := &file_fragment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +906,7 @@ func (x *ParentLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLink.ProtoReflect.Descriptor instead.
 func (*ParentLink) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{5}
+	return file_fragment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ParentLink) GetDirectory() uint64 {
@@ -866,7 +936,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_fragment_proto_msgTypes[6]
+	mi := &file_fragment_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +948,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[6]
+	mi := &file_fragment_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +961,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{6}
+	return file_fragment_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Entry) GetName() []byte {
@@ -925,7 +995,7 @@ type Xattr struct {
 
 func (x *Xattr) Reset() {
 	*x = Xattr{}
-	mi := &file_fragment_proto_msgTypes[7]
+	mi := &file_fragment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1007,7 @@ func (x *Xattr) String() string {
 func (*Xattr) ProtoMessage() {}
 
 func (x *Xattr) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[7]
+	mi := &file_fragment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1020,7 @@ func (x *Xattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Xattr.ProtoReflect.Descriptor instead.
 func (*Xattr) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{7}
+	return file_fragment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Xattr) GetName() []byte {
@@ -990,7 +1060,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_fragment_proto_msgTypes[8]
+	mi := &file_fragment_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1072,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[8]
+	mi := &file_fragment_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1085,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{8}
+	return file_fragment_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Extent) GetMount() uint64 {
@@ -1080,7 +1150,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fragment_proto_msgTypes[9]
+	mi := &file_fragment_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1162,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[9]
+	mi := &file_fragment_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1175,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{9}
+	return file_fragment_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Slice) GetFileOffset() uint64 {
@@ -1150,7 +1220,7 @@ type SlicePatch struct {
 
 func (x *SlicePatch) Reset() {
 	*x = SlicePatch{}
-	mi := &file_fragment_proto_msgTypes[10]
+	mi := &file_fragment_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1232,7 @@ func (x *SlicePatch) String() string {
 func (*SlicePatch) ProtoMessage() {}
 
 func (x *SlicePatch) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[10]
+	mi := &file_fragment_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1245,7 @@ func (x *SlicePatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicePatch.ProtoReflect.Descriptor instead.
 func (*SlicePatch) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{10}
+	return file_fragment_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SlicePatch) GetBaseVersion() uint64 {
@@ -1227,7 +1297,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_fragment_proto_msgTypes[11]
+	mi := &file_fragment_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1309,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[11]
+	mi := &file_fragment_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1322,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{11}
+	return file_fragment_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Writer) GetMount() uint64 {
@@ -1322,7 +1392,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_fragment_proto_msgTypes[12]
+	mi := &file_fragment_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1404,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[12]
+	mi := &file_fragment_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1417,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{12}
+	return file_fragment_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lock) GetMount() uint64 {
@@ -1418,7 +1488,7 @@ type CommitLocks struct {
 
 func (x *CommitLocks) Reset() {
 	*x = CommitLocks{}
-	mi := &file_fragment_proto_msgTypes[13]
+	mi := &file_fragment_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1500,7 @@ func (x *CommitLocks) String() string {
 func (*CommitLocks) ProtoMessage() {}
 
 func (x *CommitLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[13]
+	mi := &file_fragment_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1513,7 @@ func (x *CommitLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLocks.ProtoReflect.Descriptor instead.
 func (*CommitLocks) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{13}
+	return file_fragment_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitLocks) GetGeneration() uint64 {
@@ -1470,7 +1540,7 @@ type RevokeLockDelegation struct {
 
 func (x *RevokeLockDelegation) Reset() {
 	*x = RevokeLockDelegation{}
-	mi := &file_fragment_proto_msgTypes[14]
+	mi := &file_fragment_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1552,7 @@ func (x *RevokeLockDelegation) String() string {
 func (*RevokeLockDelegation) ProtoMessage() {}
 
 func (x *RevokeLockDelegation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[14]
+	mi := &file_fragment_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1565,7 @@ func (x *RevokeLockDelegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeLockDelegation.ProtoReflect.Descriptor instead.
 func (*RevokeLockDelegation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{14}
+	return file_fragment_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RevokeLockDelegation) GetIsUnderWriteLease() bool {
@@ -1514,7 +1584,7 @@ type RestoreLockDelegation struct {
 
 func (x *RestoreLockDelegation) Reset() {
 	*x = RestoreLockDelegation{}
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1596,7 @@ func (x *RestoreLockDelegation) String() string {
 func (*RestoreLockDelegation) ProtoMessage() {}
 
 func (x *RestoreLockDelegation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1609,7 @@ func (x *RestoreLockDelegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreLockDelegation.ProtoReflect.Descriptor instead.
 func (*RestoreLockDelegation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{15}
+	return file_fragment_proto_rawDescGZIP(), []int{16}
 }
 
 type MoveRecord struct {
@@ -1565,7 +1635,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1647,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1660,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{16}
+	return file_fragment_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MoveRecord) GetSourceSite() uint32 {
@@ -1669,7 +1739,7 @@ type Speculation struct {
 
 func (x *Speculation) Reset() {
 	*x = Speculation{}
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1751,7 @@ func (x *Speculation) String() string {
 func (*Speculation) ProtoMessage() {}
 
 func (x *Speculation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1764,7 @@ func (x *Speculation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speculation.ProtoReflect.Descriptor instead.
 func (*Speculation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{17}
+	return file_fragment_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Speculation) GetTreeDepth() uint32 {
@@ -1726,7 +1796,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1808,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1821,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{18}
+	return file_fragment_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Pointer) GetFragment() uint64 {
@@ -1834,7 +1904,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1916,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1929,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{19}
+	return file_fragment_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Operation) GetFragment() uint64 {
@@ -2343,7 +2413,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2425,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2438,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{20}
+	return file_fragment_proto_rawDescGZIP(), []int{21}
 }
 
 type SetAttributes struct {
@@ -2394,7 +2464,7 @@ type SetAttributes struct {
 
 func (x *SetAttributes) Reset() {
 	*x = SetAttributes{}
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2476,7 @@ func (x *SetAttributes) String() string {
 func (*SetAttributes) ProtoMessage() {}
 
 func (x *SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2489,7 @@ func (x *SetAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttributes.ProtoReflect.Descriptor instead.
 func (*SetAttributes) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{21}
+	return file_fragment_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetAttributes) GetMode() uint32 {
@@ -2506,7 +2576,7 @@ type Privileges struct {
 
 func (x *Privileges) Reset() {
 	*x = Privileges{}
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2588,7 @@ func (x *Privileges) String() string {
 func (*Privileges) ProtoMessage() {}
 
 func (x *Privileges) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2601,7 @@ func (x *Privileges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Privileges.ProtoReflect.Descriptor instead.
 func (*Privileges) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{22}
+	return file_fragment_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Privileges) GetSetId() bool {
@@ -2561,7 +2631,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2643,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2656,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{23}
+	return file_fragment_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetXattr) GetName() []byte {
@@ -2637,7 +2707,7 @@ type AcquireWrite struct {
 
 func (x *AcquireWrite) Reset() {
 	*x = AcquireWrite{}
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2719,7 @@ func (x *AcquireWrite) String() string {
 func (*AcquireWrite) ProtoMessage() {}
 
 func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2732,7 @@ func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireWrite.ProtoReflect.Descriptor instead.
 func (*AcquireWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{24}
+	return file_fragment_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AcquireWrite) GetTruncate() bool {
@@ -2726,7 +2796,7 @@ type WriteThrough struct {
 
 func (x *WriteThrough) Reset() {
 	*x = WriteThrough{}
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2808,7 @@ func (x *WriteThrough) String() string {
 func (*WriteThrough) ProtoMessage() {}
 
 func (x *WriteThrough) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2821,7 @@ func (x *WriteThrough) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteThrough.ProtoReflect.Descriptor instead.
 func (*WriteThrough) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{25}
+	return file_fragment_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WriteThrough) GetData() []byte {
@@ -2815,7 +2885,7 @@ type CommitWrite struct {
 
 func (x *CommitWrite) Reset() {
 	*x = CommitWrite{}
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2897,7 @@ func (x *CommitWrite) String() string {
 func (*CommitWrite) ProtoMessage() {}
 
 func (x *CommitWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2910,7 @@ func (x *CommitWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitWrite.ProtoReflect.Descriptor instead.
 func (*CommitWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{26}
+	return file_fragment_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CommitWrite) GetFence() uint64 {
@@ -2900,7 +2970,7 @@ type ContentChange struct {
 
 func (x *ContentChange) Reset() {
 	*x = ContentChange{}
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +2982,7 @@ func (x *ContentChange) String() string {
 func (*ContentChange) ProtoMessage() {}
 
 func (x *ContentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +2995,7 @@ func (x *ContentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChange.ProtoReflect.Descriptor instead.
 func (*ContentChange) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{27}
+	return file_fragment_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ContentChange) GetTruncateSize() uint64 {
@@ -2989,7 +3059,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3071,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3084,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{28}
+	return file_fragment_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Quota) GetByteLimit() uint64 {
@@ -3040,7 +3110,7 @@ type SetHold struct {
 
 func (x *SetHold) Reset() {
 	*x = SetHold{}
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3122,7 @@ func (x *SetHold) String() string {
 func (*SetHold) ProtoMessage() {}
 
 func (x *SetHold) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3135,7 @@ func (x *SetHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHold.ProtoReflect.Descriptor instead.
 func (*SetHold) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{29}
+	return file_fragment_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetHold) GetSite() uint32 {
@@ -3089,7 +3159,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3171,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3184,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{30}
+	return file_fragment_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreateInode) GetInode() *Inode {
@@ -3147,9 +3217,11 @@ func (x *CreateInode) GetKeepsTimes() bool {
 
 // SetEntry fails unless the entry's child is expected_child. An entry with child 0 is removed.
 type SetEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entry         *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	ExpectedChild uint64                 `protobuf:"fixed64,2,opt,name=expected_child,json=expectedChild,proto3" json:"expected_child,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Entry *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	// is_removal marks that of a Remove. It needs format 5.
+	IsRemoval     bool   `protobuf:"varint,460,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	ExpectedChild uint64 `protobuf:"fixed64,2,opt,name=expected_child,json=expectedChild,proto3" json:"expected_child,omitempty"`
 	// names_created sets the child to the fragment that the same mutation creates.
 	NamesCreated bool `protobuf:"varint,3,opt,name=names_created,json=namesCreated,proto3" json:"names_created,omitempty"`
 	// fence, if not 0, must be the directory's current write lease.
@@ -3163,7 +3235,7 @@ type SetEntry struct {
 
 func (x *SetEntry) Reset() {
 	*x = SetEntry{}
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3247,7 @@ func (x *SetEntry) String() string {
 func (*SetEntry) ProtoMessage() {}
 
 func (x *SetEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3260,7 @@ func (x *SetEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEntry.ProtoReflect.Descriptor instead.
 func (*SetEntry) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{31}
+	return file_fragment_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetEntry) GetEntry() *Entry {
@@ -3196,6 +3268,13 @@ func (x *SetEntry) GetEntry() *Entry {
 		return x.Entry
 	}
 	return nil
+}
+
+func (x *SetEntry) GetIsRemoval() bool {
+	if x != nil {
+		return x.IsRemoval
+	}
+	return false
 }
 
 func (x *SetEntry) GetExpectedChild() uint64 {
@@ -3245,7 +3324,7 @@ type ChangeLink struct {
 
 func (x *ChangeLink) Reset() {
 	*x = ChangeLink{}
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3336,7 @@ func (x *ChangeLink) String() string {
 func (*ChangeLink) ProtoMessage() {}
 
 func (x *ChangeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3349,7 @@ func (x *ChangeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLink.ProtoReflect.Descriptor instead.
 func (*ChangeLink) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{32}
+	return file_fragment_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChangeLink) GetRemoved() *ParentLink {
@@ -3327,7 +3406,7 @@ type PublishDraft struct {
 
 func (x *PublishDraft) Reset() {
 	*x = PublishDraft{}
-	mi := &file_fragment_proto_msgTypes[33]
+	mi := &file_fragment_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3418,7 @@ func (x *PublishDraft) String() string {
 func (*PublishDraft) ProtoMessage() {}
 
 func (x *PublishDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[33]
+	mi := &file_fragment_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3431,7 @@ func (x *PublishDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDraft.ProtoReflect.Descriptor instead.
 func (*PublishDraft) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{33}
+	return file_fragment_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PublishDraft) GetLink() *ParentLink {
@@ -3381,7 +3460,7 @@ type SetCopies struct {
 
 func (x *SetCopies) Reset() {
 	*x = SetCopies{}
-	mi := &file_fragment_proto_msgTypes[34]
+	mi := &file_fragment_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3472,7 @@ func (x *SetCopies) String() string {
 func (*SetCopies) ProtoMessage() {}
 
 func (x *SetCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[34]
+	mi := &file_fragment_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3485,7 @@ func (x *SetCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCopies.ProtoReflect.Descriptor instead.
 func (*SetCopies) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{34}
+	return file_fragment_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetCopies) GetCopySites() uint32 {
@@ -3439,7 +3518,7 @@ type CheckCreation struct {
 
 func (x *CheckCreation) Reset() {
 	*x = CheckCreation{}
-	mi := &file_fragment_proto_msgTypes[35]
+	mi := &file_fragment_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3530,7 @@ func (x *CheckCreation) String() string {
 func (*CheckCreation) ProtoMessage() {}
 
 func (x *CheckCreation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[35]
+	mi := &file_fragment_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3543,7 @@ func (x *CheckCreation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCreation.ProtoReflect.Descriptor instead.
 func (*CheckCreation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{35}
+	return file_fragment_proto_rawDescGZIP(), []int{36}
 }
 
 // CheckParent fails unless the directory's parent is parent. As an intent, it locks that link.
@@ -3477,7 +3556,7 @@ type CheckParent struct {
 
 func (x *CheckParent) Reset() {
 	*x = CheckParent{}
-	mi := &file_fragment_proto_msgTypes[36]
+	mi := &file_fragment_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3568,7 @@ func (x *CheckParent) String() string {
 func (*CheckParent) ProtoMessage() {}
 
 func (x *CheckParent) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[36]
+	mi := &file_fragment_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3581,7 @@ func (x *CheckParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckParent.ProtoReflect.Descriptor instead.
 func (*CheckParent) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{36}
+	return file_fragment_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CheckParent) GetParent() uint64 {
@@ -3522,7 +3601,7 @@ type FenceMount struct {
 
 func (x *FenceMount) Reset() {
 	*x = FenceMount{}
-	mi := &file_fragment_proto_msgTypes[37]
+	mi := &file_fragment_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3613,7 @@ func (x *FenceMount) String() string {
 func (*FenceMount) ProtoMessage() {}
 
 func (x *FenceMount) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[37]
+	mi := &file_fragment_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3626,7 @@ func (x *FenceMount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceMount.ProtoReflect.Descriptor instead.
 func (*FenceMount) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{37}
+	return file_fragment_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FenceMount) GetMount() uint64 {
@@ -3569,7 +3648,7 @@ type SetPin struct {
 
 func (x *SetPin) Reset() {
 	*x = SetPin{}
-	mi := &file_fragment_proto_msgTypes[38]
+	mi := &file_fragment_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3660,7 @@ func (x *SetPin) String() string {
 func (*SetPin) ProtoMessage() {}
 
 func (x *SetPin) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[38]
+	mi := &file_fragment_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3673,7 @@ func (x *SetPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPin.ProtoReflect.Descriptor instead.
 func (*SetPin) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{38}
+	return file_fragment_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetPin) GetSite() uint32 {
@@ -3630,7 +3709,7 @@ type AdoptExtents struct {
 
 func (x *AdoptExtents) Reset() {
 	*x = AdoptExtents{}
-	mi := &file_fragment_proto_msgTypes[39]
+	mi := &file_fragment_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3721,7 @@ func (x *AdoptExtents) String() string {
 func (*AdoptExtents) ProtoMessage() {}
 
 func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[39]
+	mi := &file_fragment_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3734,7 @@ func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptExtents.ProtoReflect.Descriptor instead.
 func (*AdoptExtents) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{39}
+	return file_fragment_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AdoptExtents) GetExtents() []*Extent {
@@ -3688,7 +3767,7 @@ type ReplaceSlices struct {
 
 func (x *ReplaceSlices) Reset() {
 	*x = ReplaceSlices{}
-	mi := &file_fragment_proto_msgTypes[40]
+	mi := &file_fragment_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3779,7 @@ func (x *ReplaceSlices) String() string {
 func (*ReplaceSlices) ProtoMessage() {}
 
 func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[40]
+	mi := &file_fragment_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3792,7 @@ func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceSlices.ProtoReflect.Descriptor instead.
 func (*ReplaceSlices) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{40}
+	return file_fragment_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReplaceSlices) GetSources() []*Slice {
@@ -3746,7 +3825,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_fragment_proto_msgTypes[41]
+	mi := &file_fragment_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3837,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[41]
+	mi := &file_fragment_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,15 +3850,14 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{41}
+	return file_fragment_proto_rawDescGZIP(), []int{42}
 }
 
 var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\xe4\n" +
-	"\n" +
+	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\x9a\v\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3826,7 +3904,14 @@ const file_fragment_proto_rawDesc = "" +
 	"\vis_linkable\x18\xfb\x01 \x01(\bR\n" +
 	"isLinkable\x12$\n" +
 	"\x05quota\x18\x98\x02 \x01(\v2\r.roamfs.QuotaR\x05quota\x12)\n" +
-	"\x10exposure_time_ns\x18\xff\x01 \x01(\x10R\x0eexposureTimeNs\"6\n" +
+	"\x10exposure_time_ns\x18\xff\x01 \x01(\x10R\x0eexposureTimeNs\x124\n" +
+	"\vremoval_run\x18\xcc\x03 \x01(\v2\x12.roamfs.RemovalRunR\n" +
+	"removalRun\"`\n" +
+	"\n" +
+	"RemovalRun\x12\x18\n" +
+	"\aremover\x18\x01 \x01(\x06R\aremover\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\"\n" +
+	"\rstart_time_ns\x18\x03 \x01(\x10R\vstartTimeNs\"6\n" +
 	"\bTrashKey\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\x95\x04\n" +
@@ -4056,9 +4141,11 @@ const file_fragment_proto_rawDesc = "" +
 	"\x0einline_content\x18\x02 \x01(\fR\rinlineContent\x12#\n" +
 	"\racquire_write\x18\x03 \x01(\bR\facquireWrite\x12\x1f\n" +
 	"\vkeeps_times\x18\x04 \x01(\bR\n" +
-	"keepsTimes\"\xae\x01\n" +
+	"keepsTimes\"\xce\x01\n" +
 	"\bSetEntry\x12#\n" +
-	"\x05entry\x18\x01 \x01(\v2\r.roamfs.EntryR\x05entry\x12%\n" +
+	"\x05entry\x18\x01 \x01(\v2\r.roamfs.EntryR\x05entry\x12\x1e\n" +
+	"\n" +
+	"is_removal\x18\xcc\x03 \x01(\bR\tisRemoval\x12%\n" +
 	"\x0eexpected_child\x18\x02 \x01(\x06R\rexpectedChild\x12#\n" +
 	"\rnames_created\x18\x03 \x01(\bR\fnamesCreated\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x1b\n" +
@@ -4116,124 +4203,126 @@ func file_fragment_proto_rawDescGZIP() []byte {
 }
 
 var file_fragment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_fragment_proto_goTypes = []any{
 	(LockType)(0),                 // 0: roamfs.LockType
 	(*Inode)(nil),                 // 1: roamfs.Inode
-	(*TrashKey)(nil),              // 2: roamfs.TrashKey
-	(*Seal)(nil),                  // 3: roamfs.Seal
-	(*SealShare)(nil),             // 4: roamfs.SealShare
-	(*Freeze)(nil),                // 5: roamfs.Freeze
-	(*ParentLink)(nil),            // 6: roamfs.ParentLink
-	(*Entry)(nil),                 // 7: roamfs.Entry
-	(*Xattr)(nil),                 // 8: roamfs.Xattr
-	(*Extent)(nil),                // 9: roamfs.Extent
-	(*Slice)(nil),                 // 10: roamfs.Slice
-	(*SlicePatch)(nil),            // 11: roamfs.SlicePatch
-	(*Writer)(nil),                // 12: roamfs.Writer
-	(*Lock)(nil),                  // 13: roamfs.Lock
-	(*CommitLocks)(nil),           // 14: roamfs.CommitLocks
-	(*RevokeLockDelegation)(nil),  // 15: roamfs.RevokeLockDelegation
-	(*RestoreLockDelegation)(nil), // 16: roamfs.RestoreLockDelegation
-	(*MoveRecord)(nil),            // 17: roamfs.MoveRecord
-	(*Speculation)(nil),           // 18: roamfs.Speculation
-	(*Pointer)(nil),               // 19: roamfs.Pointer
-	(*Operation)(nil),             // 20: roamfs.Operation
-	(*Settle)(nil),                // 21: roamfs.Settle
-	(*SetAttributes)(nil),         // 22: roamfs.SetAttributes
-	(*Privileges)(nil),            // 23: roamfs.Privileges
-	(*SetXattr)(nil),              // 24: roamfs.SetXattr
-	(*AcquireWrite)(nil),          // 25: roamfs.AcquireWrite
-	(*WriteThrough)(nil),          // 26: roamfs.WriteThrough
-	(*CommitWrite)(nil),           // 27: roamfs.CommitWrite
-	(*ContentChange)(nil),         // 28: roamfs.ContentChange
-	(*Quota)(nil),                 // 29: roamfs.Quota
-	(*SetHold)(nil),               // 30: roamfs.SetHold
-	(*CreateInode)(nil),           // 31: roamfs.CreateInode
-	(*SetEntry)(nil),              // 32: roamfs.SetEntry
-	(*ChangeLink)(nil),            // 33: roamfs.ChangeLink
-	(*PublishDraft)(nil),          // 34: roamfs.PublishDraft
-	(*SetCopies)(nil),             // 35: roamfs.SetCopies
-	(*CheckCreation)(nil),         // 36: roamfs.CheckCreation
-	(*CheckParent)(nil),           // 37: roamfs.CheckParent
-	(*FenceMount)(nil),            // 38: roamfs.FenceMount
-	(*SetPin)(nil),                // 39: roamfs.SetPin
-	(*AdoptExtents)(nil),          // 40: roamfs.AdoptExtents
-	(*ReplaceSlices)(nil),         // 41: roamfs.ReplaceSlices
-	(*Purge)(nil),                 // 42: roamfs.Purge
-	(*Protection)(nil),            // 43: roamfs.Protection
-	(*ScheduledSnapshot)(nil),     // 44: roamfs.ScheduledSnapshot
-	(*AccessGuard)(nil),           // 45: roamfs.AccessGuard
-	(*SetProtection)(nil),         // 46: roamfs.SetProtection
+	(*RemovalRun)(nil),            // 2: roamfs.RemovalRun
+	(*TrashKey)(nil),              // 3: roamfs.TrashKey
+	(*Seal)(nil),                  // 4: roamfs.Seal
+	(*SealShare)(nil),             // 5: roamfs.SealShare
+	(*Freeze)(nil),                // 6: roamfs.Freeze
+	(*ParentLink)(nil),            // 7: roamfs.ParentLink
+	(*Entry)(nil),                 // 8: roamfs.Entry
+	(*Xattr)(nil),                 // 9: roamfs.Xattr
+	(*Extent)(nil),                // 10: roamfs.Extent
+	(*Slice)(nil),                 // 11: roamfs.Slice
+	(*SlicePatch)(nil),            // 12: roamfs.SlicePatch
+	(*Writer)(nil),                // 13: roamfs.Writer
+	(*Lock)(nil),                  // 14: roamfs.Lock
+	(*CommitLocks)(nil),           // 15: roamfs.CommitLocks
+	(*RevokeLockDelegation)(nil),  // 16: roamfs.RevokeLockDelegation
+	(*RestoreLockDelegation)(nil), // 17: roamfs.RestoreLockDelegation
+	(*MoveRecord)(nil),            // 18: roamfs.MoveRecord
+	(*Speculation)(nil),           // 19: roamfs.Speculation
+	(*Pointer)(nil),               // 20: roamfs.Pointer
+	(*Operation)(nil),             // 21: roamfs.Operation
+	(*Settle)(nil),                // 22: roamfs.Settle
+	(*SetAttributes)(nil),         // 23: roamfs.SetAttributes
+	(*Privileges)(nil),            // 24: roamfs.Privileges
+	(*SetXattr)(nil),              // 25: roamfs.SetXattr
+	(*AcquireWrite)(nil),          // 26: roamfs.AcquireWrite
+	(*WriteThrough)(nil),          // 27: roamfs.WriteThrough
+	(*CommitWrite)(nil),           // 28: roamfs.CommitWrite
+	(*ContentChange)(nil),         // 29: roamfs.ContentChange
+	(*Quota)(nil),                 // 30: roamfs.Quota
+	(*SetHold)(nil),               // 31: roamfs.SetHold
+	(*CreateInode)(nil),           // 32: roamfs.CreateInode
+	(*SetEntry)(nil),              // 33: roamfs.SetEntry
+	(*ChangeLink)(nil),            // 34: roamfs.ChangeLink
+	(*PublishDraft)(nil),          // 35: roamfs.PublishDraft
+	(*SetCopies)(nil),             // 36: roamfs.SetCopies
+	(*CheckCreation)(nil),         // 37: roamfs.CheckCreation
+	(*CheckParent)(nil),           // 38: roamfs.CheckParent
+	(*FenceMount)(nil),            // 39: roamfs.FenceMount
+	(*SetPin)(nil),                // 40: roamfs.SetPin
+	(*AdoptExtents)(nil),          // 41: roamfs.AdoptExtents
+	(*ReplaceSlices)(nil),         // 42: roamfs.ReplaceSlices
+	(*Purge)(nil),                 // 43: roamfs.Purge
+	(*Protection)(nil),            // 44: roamfs.Protection
+	(*ScheduledSnapshot)(nil),     // 45: roamfs.ScheduledSnapshot
+	(*AccessGuard)(nil),           // 46: roamfs.AccessGuard
+	(*SetProtection)(nil),         // 47: roamfs.SetProtection
 }
 var file_fragment_proto_depIdxs = []int32{
-	6,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
-	8,  // 1: roamfs.Inode.xattrs:type_name -> roamfs.Xattr
-	10, // 2: roamfs.Inode.slices:type_name -> roamfs.Slice
-	12, // 3: roamfs.Inode.writer:type_name -> roamfs.Writer
-	13, // 4: roamfs.Inode.locks:type_name -> roamfs.Lock
-	17, // 5: roamfs.Inode.last_move:type_name -> roamfs.MoveRecord
-	3,  // 6: roamfs.Inode.seal:type_name -> roamfs.Seal
-	5,  // 7: roamfs.Inode.freeze:type_name -> roamfs.Freeze
-	43, // 8: roamfs.Inode.protection:type_name -> roamfs.Protection
-	2,  // 9: roamfs.Inode.foreign_trash:type_name -> roamfs.TrashKey
-	29, // 10: roamfs.Inode.quota:type_name -> roamfs.Quota
-	9,  // 11: roamfs.Seal.manifest_extents:type_name -> roamfs.Extent
-	4,  // 12: roamfs.Seal.shares:type_name -> roamfs.SealShare
-	44, // 13: roamfs.Seal.scheduled:type_name -> roamfs.ScheduledSnapshot
-	45, // 14: roamfs.Seal.guard:type_name -> roamfs.AccessGuard
-	9,  // 15: roamfs.Slice.extent:type_name -> roamfs.Extent
-	10, // 16: roamfs.SlicePatch.slices:type_name -> roamfs.Slice
-	0,  // 17: roamfs.Lock.type:type_name -> roamfs.LockType
-	13, // 18: roamfs.CommitLocks.locks:type_name -> roamfs.Lock
-	18, // 19: roamfs.MoveRecord.speculation:type_name -> roamfs.Speculation
-	22, // 20: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
-	24, // 21: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
-	25, // 22: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
-	27, // 23: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
-	13, // 24: roamfs.Operation.set_lock:type_name -> roamfs.Lock
-	30, // 25: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
-	29, // 26: roamfs.Operation.set_quota:type_name -> roamfs.Quota
-	35, // 27: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
-	46, // 28: roamfs.Operation.set_protection:type_name -> roamfs.SetProtection
-	45, // 29: roamfs.Operation.set_guard:type_name -> roamfs.AccessGuard
-	26, // 30: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
-	21, // 31: roamfs.Operation.settle:type_name -> roamfs.Settle
-	14, // 32: roamfs.Operation.commit_locks:type_name -> roamfs.CommitLocks
-	31, // 33: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	32, // 34: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	33, // 35: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	37, // 36: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	38, // 37: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	39, // 38: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	40, // 39: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	42, // 40: roamfs.Operation.purge:type_name -> roamfs.Purge
-	41, // 41: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	34, // 42: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
-	15, // 43: roamfs.Operation.revoke_lock_delegation:type_name -> roamfs.RevokeLockDelegation
-	16, // 44: roamfs.Operation.restore_lock_delegation:type_name -> roamfs.RestoreLockDelegation
-	36, // 45: roamfs.Operation.check_creation:type_name -> roamfs.CheckCreation
-	23, // 46: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
-	23, // 47: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
-	23, // 48: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
-	9,  // 49: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
-	28, // 50: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	10, // 51: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	10, // 52: roamfs.ContentChange.holes:type_name -> roamfs.Slice
-	1,  // 53: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	7,  // 54: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	6,  // 55: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	6,  // 56: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	6,  // 57: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
-	3,  // 58: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
-	9,  // 59: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	10, // 60: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	9,  // 61: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	7,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
+	9,  // 1: roamfs.Inode.xattrs:type_name -> roamfs.Xattr
+	11, // 2: roamfs.Inode.slices:type_name -> roamfs.Slice
+	13, // 3: roamfs.Inode.writer:type_name -> roamfs.Writer
+	14, // 4: roamfs.Inode.locks:type_name -> roamfs.Lock
+	18, // 5: roamfs.Inode.last_move:type_name -> roamfs.MoveRecord
+	4,  // 6: roamfs.Inode.seal:type_name -> roamfs.Seal
+	6,  // 7: roamfs.Inode.freeze:type_name -> roamfs.Freeze
+	44, // 8: roamfs.Inode.protection:type_name -> roamfs.Protection
+	3,  // 9: roamfs.Inode.foreign_trash:type_name -> roamfs.TrashKey
+	30, // 10: roamfs.Inode.quota:type_name -> roamfs.Quota
+	2,  // 11: roamfs.Inode.removal_run:type_name -> roamfs.RemovalRun
+	10, // 12: roamfs.Seal.manifest_extents:type_name -> roamfs.Extent
+	5,  // 13: roamfs.Seal.shares:type_name -> roamfs.SealShare
+	45, // 14: roamfs.Seal.scheduled:type_name -> roamfs.ScheduledSnapshot
+	46, // 15: roamfs.Seal.guard:type_name -> roamfs.AccessGuard
+	10, // 16: roamfs.Slice.extent:type_name -> roamfs.Extent
+	11, // 17: roamfs.SlicePatch.slices:type_name -> roamfs.Slice
+	0,  // 18: roamfs.Lock.type:type_name -> roamfs.LockType
+	14, // 19: roamfs.CommitLocks.locks:type_name -> roamfs.Lock
+	19, // 20: roamfs.MoveRecord.speculation:type_name -> roamfs.Speculation
+	23, // 21: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
+	25, // 22: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
+	26, // 23: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
+	28, // 24: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
+	14, // 25: roamfs.Operation.set_lock:type_name -> roamfs.Lock
+	31, // 26: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
+	30, // 27: roamfs.Operation.set_quota:type_name -> roamfs.Quota
+	36, // 28: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
+	47, // 29: roamfs.Operation.set_protection:type_name -> roamfs.SetProtection
+	46, // 30: roamfs.Operation.set_guard:type_name -> roamfs.AccessGuard
+	27, // 31: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
+	22, // 32: roamfs.Operation.settle:type_name -> roamfs.Settle
+	15, // 33: roamfs.Operation.commit_locks:type_name -> roamfs.CommitLocks
+	32, // 34: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	33, // 35: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	34, // 36: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	38, // 37: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	39, // 38: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	40, // 39: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	41, // 40: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	43, // 41: roamfs.Operation.purge:type_name -> roamfs.Purge
+	42, // 42: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	35, // 43: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
+	16, // 44: roamfs.Operation.revoke_lock_delegation:type_name -> roamfs.RevokeLockDelegation
+	17, // 45: roamfs.Operation.restore_lock_delegation:type_name -> roamfs.RestoreLockDelegation
+	37, // 46: roamfs.Operation.check_creation:type_name -> roamfs.CheckCreation
+	24, // 47: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	24, // 48: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	24, // 49: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
+	10, // 50: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
+	29, // 51: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	11, // 52: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	11, // 53: roamfs.ContentChange.holes:type_name -> roamfs.Slice
+	1,  // 54: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	8,  // 55: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	7,  // 56: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	7,  // 57: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	7,  // 58: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
+	4,  // 59: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
+	10, // 60: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	11, // 61: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	10, // 62: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -4242,7 +4331,7 @@ func file_fragment_proto_init() {
 		return
 	}
 	file_protection_proto_init()
-	file_fragment_proto_msgTypes[19].OneofWrappers = []any{
+	file_fragment_proto_msgTypes[20].OneofWrappers = []any{
 		(*Operation_SetAttributes)(nil),
 		(*Operation_SetXattr)(nil),
 		(*Operation_AcquireWrite)(nil),
@@ -4271,16 +4360,16 @@ func file_fragment_proto_init() {
 		(*Operation_DetachSites)(nil),
 		(*Operation_CheckCreation)(nil),
 	}
-	file_fragment_proto_msgTypes[21].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[25].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[27].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[22].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[26].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

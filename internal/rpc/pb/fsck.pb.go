@@ -299,11 +299,15 @@ func (x *FsckPage) GetLastScanned() uint64 {
 
 // FsckTrashEntry is a TrashEntry of file. extents and damage are those of an FsckRecord.
 type FsckTrashEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	File          uint64                 `protobuf:"fixed64,2,opt,name=file,proto3" json:"file,omitempty"`
-	Extents       []*Extent              `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
-	Damage        string                 `protobuf:"bytes,4,opt,name=damage,proto3" json:"damage,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Number  uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	File    uint64                 `protobuf:"fixed64,2,opt,name=file,proto3" json:"file,omitempty"`
+	Extents []*Extent              `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
+	Damage  string                 `protobuf:"bytes,4,opt,name=damage,proto3" json:"damage,omitempty"`
+	// An older node omits link and expiry_time_ns.
+	Link          *ParentLink `protobuf:"bytes,460,opt,name=link,proto3" json:"link,omitempty"`
+	ExpiryTimeNs  int64       `protobuf:"fixed64,461,opt,name=expiry_time_ns,json=expiryTimeNs,proto3" json:"expiry_time_ns,omitempty"`
+	IsDiscarded   bool        `protobuf:"varint,462,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +368,27 @@ func (x *FsckTrashEntry) GetDamage() string {
 		return x.Damage
 	}
 	return ""
+}
+
+func (x *FsckTrashEntry) GetLink() *ParentLink {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *FsckTrashEntry) GetExpiryTimeNs() int64 {
+	if x != nil {
+		return x.ExpiryTimeNs
+	}
+	return 0
+}
+
+func (x *FsckTrashEntry) GetIsDiscarded() bool {
+	if x != nil {
+		return x.IsDiscarded
+	}
+	return false
 }
 
 // FsckRecord is what one site stores about one fragment.
@@ -823,12 +848,15 @@ const file_fsck_proto_rawDesc = "" +
 	"\rmove_sequence\x18\f \x01(\x04R\fmoveSequence\x12\x12\n" +
 	"\x04data\x18\r \x01(\fR\x04data\x12-\n" +
 	"\x05trash\x18\xfa\x01 \x03(\v2\x16.roamfs.FsckTrashEntryR\x05trash\x12\"\n" +
-	"\flast_scanned\x18\xca\x02 \x01(\x06R\vlastScanned\"~\n" +
+	"\flast_scanned\x18\xca\x02 \x01(\x06R\vlastScanned\"\xf2\x01\n" +
 	"\x0eFsckTrashEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12(\n" +
 	"\aextents\x18\x03 \x03(\v2\x0e.roamfs.ExtentR\aextents\x12\x16\n" +
-	"\x06damage\x18\x04 \x01(\tR\x06damage\"\xfd\x04\n" +
+	"\x06damage\x18\x04 \x01(\tR\x06damage\x12'\n" +
+	"\x04link\x18\xcc\x03 \x01(\v2\x12.roamfs.ParentLinkR\x04link\x12%\n" +
+	"\x0eexpiry_time_ns\x18\xcd\x03 \x01(\x10R\fexpiryTimeNs\x12\"\n" +
+	"\fis_discarded\x18\xce\x03 \x01(\bR\visDiscarded\"\xfd\x04\n" +
 	"\n" +
 	"FsckRecord\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
@@ -910,20 +938,21 @@ var file_fsck_proto_depIdxs = []int32{
 	11, // 5: roamfs.FsckPage.moves:type_name -> roamfs.Pointer
 	3,  // 6: roamfs.FsckPage.trash:type_name -> roamfs.FsckTrashEntry
 	10, // 7: roamfs.FsckTrashEntry.extents:type_name -> roamfs.Extent
-	12, // 8: roamfs.FsckRecord.links:type_name -> roamfs.ParentLink
-	13, // 9: roamfs.FsckRecord.entries:type_name -> roamfs.Entry
-	10, // 10: roamfs.FsckRecord.extents:type_name -> roamfs.Extent
-	5,  // 11: roamfs.FsckRecord.transfers:type_name -> roamfs.FsckTransfer
-	11, // 12: roamfs.FsckRecord.pointer:type_name -> roamfs.Pointer
-	14, // 13: roamfs.FsckRecord.seal:type_name -> roamfs.Seal
-	15, // 14: roamfs.FsckRecord.pin:type_name -> roamfs.Inode
-	15, // 15: roamfs.FsckRecord.revoked_pin:type_name -> roamfs.Inode
-	16, // 16: roamfs.FsckInspect.claims:type_name -> roamfs.ExtentClaim
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 8: roamfs.FsckTrashEntry.link:type_name -> roamfs.ParentLink
+	12, // 9: roamfs.FsckRecord.links:type_name -> roamfs.ParentLink
+	13, // 10: roamfs.FsckRecord.entries:type_name -> roamfs.Entry
+	10, // 11: roamfs.FsckRecord.extents:type_name -> roamfs.Extent
+	5,  // 12: roamfs.FsckRecord.transfers:type_name -> roamfs.FsckTransfer
+	11, // 13: roamfs.FsckRecord.pointer:type_name -> roamfs.Pointer
+	14, // 14: roamfs.FsckRecord.seal:type_name -> roamfs.Seal
+	15, // 15: roamfs.FsckRecord.pin:type_name -> roamfs.Inode
+	15, // 16: roamfs.FsckRecord.revoked_pin:type_name -> roamfs.Inode
+	16, // 17: roamfs.FsckInspect.claims:type_name -> roamfs.ExtentClaim
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fsck_proto_init() }
