@@ -38,3 +38,25 @@ whose first 11 cases all failed before. With `--container`, it is an expected fa
 
 **Also open; no fix was tried.** The tester of the last changes (a model) showed two wrong answers of traceable callers on Linux 7.3.0: `git stash list` is empty without `refs/stash`, and
 `git commit --fixup=:/TEXT` selects an older commit without a ref file directly in `refs/`. `guards/git_commit_searches_partial_refs` is the expected failure.
+
+## Termination replaces the placeholder
+
+The placeholder could not stop Git in a repository without `packed-refs`, or from using an enclosing repository outside the mount. A default mount runs as root, so the
+reason against a signal no longer holds. At the refusal that used to set the mark, the mount now sends that thread `SIGTERM` before the reply, and logs the command and the path.
+Git's handler removes its lock files. A process that ignores or blocks the signal gets `SIGKILL`. That removes the placeholder, the check of `git clean`, and one LOOKUP for each use of `packed-refs`.
+The thread waits for the reply, so its ID cannot be reused, and no pidfd is needed.
+
+Three refusals were added: of `refs/stash` in `git stash`, of an entry of `refs` in a commit whose option has `:/TEXT`, and any in `git prune` or `git pack-objects --all`, whose objects can be outside the mount.
+
+| Too wide at first | Found by | Rule now |
+|---|---|---|
+| A refused library path ended `git pack-objects` | `guards/git_shallow_fetch_corrupts_clone --search-path` | Only after the process has opened a repository |
+| `git merge` runs `git stash create`, which needs no stash | `clients/git_refs_check_fails_unrelated_commands --stash` | Not for `create` |
+
+`--allow-untraceable-callers` now implies `--on-unreachable=wait`, which also ends the untraceable cases of [430](../README.md#bugs). The scripts of those cases pass `refuse` explicitly.
+
+**Cost.** The user sees "Terminated", and the cause only in the mount's log. The mount needs `CAP_KILL`. A mount with the flag no longer refuses reads within 5 s, unless it is told to.
+
+**What remains.** Samba and other implementations of Git. A Git that has inherited an ignored `SIGTERM` and has since installed its handler survives, because that handler restores the inherited action.
+
+**Tests.** `TestGitIsTerminatedAtMisleadingRefusal`, `TestUntraceableCallersWaitForAHealByDefault`, and `guards/git_commit_searches_partial_refs`, which now passes. No script runs a real Git with a linked `objects` or an enclosing repository on the local disk.

@@ -77,7 +77,7 @@ var operations = [fusedev.OpcodeCount]struct {
 	// locksDirectory states that the kernel may hold the lock of the addressed directory.
 	locksDirectory bool
 }{
-	fusedev.OpLookup:        {(*fileSystem).lookUpNameOrPackedRefs, true},
+	fusedev.OpLookup:        {(*fileSystem).lookUpName, true},
 	fusedev.OpMknod:         {(*fileSystem).makeNode, true},
 	fusedev.OpMkdir:         {(*fileSystem).makeDirectory, true},
 	fusedev.OpSymlink:       {(*fileSystem).makeSymlink, true},
@@ -210,25 +210,22 @@ func (fs *fileSystem) serveChecked(request request, serve func(*fileSystem, requ
 	if err := fs.checkLockOwner(request); err != nil {
 		return err
 	}
-	if err := fs.checkGitClean(request); err != nil {
-		return err
-	}
 	return serve(fs, request)
 }
 
 // recordRefusal precedes the reply. It informs the checks for programs that take a refused path for a missing one.
 func (fs *fileSystem) recordRefusal(request request) {
 	fs.repositories.recordRefusal(request.Pid)
-	fs.recordListingRefusal(request)
+	fs.terminateMisledGit(request)
 	if request.Opcode == fusedev.OpLookup || request.Opcode == fusedev.OpGetattr {
 		fs.journals.recordRefusal(request)
 		fs.recordRecoveryRefusal(request)
 	}
 }
 
-// isGuardedName reports whether name must get no timeout, because a check for Git or SQLite needs each LOOKUP of it.
+// isGuardedName reports whether name must get no timeout, because a check for SQLite needs each LOOKUP of it.
 func isGuardedName(name string) bool {
-	return name == packedRefsName || superJournalPattern.MatchString(name)
+	return superJournalPattern.MatchString(name)
 }
 
 // finishGrant makes the timeouts of the reply safe against a delay in writing it.

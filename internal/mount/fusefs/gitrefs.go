@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -16,11 +15,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
-// Git ignores each error while it lists its loose refs, and would report those refs as absent, or with their older packed values. It then
-// calls stat(2) on packed-refs, opens that file if it has changed, and exits if the open fails. So after a refusal in such a
-// listing, the process finds a changed file that it cannot open (journal/bugs/750-git-takes-refusal-for-absence.md).
-
-const packedRefsName = "packed-refs"
+// Git ignores each error while it lists its loose refs, and would report those refs as absent, or with their older packed values.
+// No reply makes it fail, so the mount terminates it at such a refusal (journal/bugs/750-git-takes-refusal-for-absence.md).
 
 var refsPathPattern = regexp.MustCompile(`(^|/)refs(/|$)`)
 
@@ -59,11 +55,15 @@ var refSetOptionPattern = regexp.MustCompile(`^(expire|--(all|bisect|branches|gl
 // commitSearchPattern matches a revision that Git searches from all refs.
 var commitSearchPattern = regexp.MustCompile(`(^|=|\.\.):/.`)
 
+// commitOptionSearchPattern matches the joined arguments of "git commit" if one of its options has such a revision.
+var commitOptionSearchPattern = regexp.MustCompile(`\x00(-[a-zA-Z]*[cC]\x00?|--(fix|sq|ree|reu)[a-z-]*[=\x00](amend:|reword:)?):/.`)
+
 // omitsRefsEntry reports whether a Git command does not list refs/entry, where "." is an unknown entry. To list refs/replace, it calls stat(2) on each one.
 func omitsRefsEntry(arguments []string, entry string) bool {
 	command := parseGitCommand(arguments)
 	takesOnlyPaths := slices.Contains([]string{"add", "commit", "ls-files", "mv", "rm", "status"}, command) // A path can begin with ":/" too.
-	if entry == "replace" || !takesOnlyPaths && slices.ContainsFunc(arguments, commitSearchPattern.MatchString) {
+	if entry == "replace" || !takesOnlyPaths && slices.ContainsFunc(arguments, commitSearchPattern.MatchString) ||
+		command == "commit" && commitOptionSearchPattern.MatchString(strings.Join(arguments, "\x00")) {
 		return false
 	}
 	switch command {
@@ -148,60 +148,40 @@ func (fs *fileSystem) isInRefListing(request request) bool {
 var discoveryPattern = regexp.MustCompile(`^/(.*/)?\.git(/(HEAD|commondir|objects|refs))?$`)
 
 // isTakenForAbsence reports whether the refusal of path misleads the Git command as that of a listing does.
-func isTakenForAbsence(command, path string) bool {
-	switch {
+func isTakenForAbsence(arguments []string, path string) bool {
+	switch command := parseGitCommand(arguments); {
 	case command == "clean": // It would miss a nested repository or a .gitignore.
 	case command == "reset" && strings.Contains(path, "refs/heads/"): // It would take the branch for empty, and remove all tracked files.
 	case command == "stash" && strings.HasSuffix(path, "logs/refs/stash"): // It would delete the earlier stashes.
+	case command == "stash" && strings.HasSuffix(path, "refs/stash") && !slices.Contains(arguments, "create"): // It would find no stash.
 	default:
 		return command != "worktree" && discoveryPattern.MatchString(path)
 	}
 	return true
 }
 
-// checkGitClean fails the removals of "git clean" after a refusal, because that command may not read packed-refs.
-func (fs *fileSystem) checkGitClean(request request) error {
-	isRemoval := request.Opcode == fusedev.OpUnlink || request.Opcode == fusedev.OpRmdir
-	if isRemoval && fs.repositories.isListingRefused(request.Pid) && readGitCommand(request.Pid) == "clean" {
-		return errReferencesUnknown
+// isCollectingReferences reports whether the caller is finding the objects to keep. The others can be outside the mount, where no check
+// stops their removal. A refusal before it has opened a repository is that of a search path.
+func (fs *fileSystem) isCollectingReferences(request request, arguments []string) (hasRepository bool) {
+	if command := parseGitCommand(arguments); command == "prune" || command == "pack-objects" && slices.Contains(arguments, "--all") {
+		fs.repositories.useRecord(request.Pid, func(user *repositoryUser) { hasRepository = len(user.isRefused) > 0 })
 	}
-	return nil
+	return hasRepository
 }
 
-// recordListingRefusal must precede the reply to a request that is refused. Git takes no refused page fault, write or close for absence.
-func (fs *fileSystem) recordListingRefusal(request request) {
+// terminateMisledGit must precede the reply to a request that is refused, so that the thread handles the signal before it gets the error.
+// Git takes no refused page fault, write or close for absence.
+func (fs *fileSystem) terminateMisledGit(request request) {
 	if request.mayHoldProcessLocks() {
 		return
 	}
-	command := readGitCommand(request.Pid)
-	if command != "" && (fs.isInRefListing(request) || isTakenForAbsence(command, readFirstPath(procfs.Thread(request.Pid)))) {
-		fs.repositories.hasRefusals.Store(true)
-		fs.repositories.useRecord(request.Pid, func(user *repositoryUser) { user.hasPartialRefs = true })
+	thread := procfs.Thread(request.Pid)
+	arguments := readArguments(request.Pid)
+	command := parseGitCommand(arguments)
+	if command == "" || !fs.isInRefListing(request) && !isTakenForAbsence(arguments, readFirstPath(thread)) && !fs.isCollectingReferences(request, arguments) {
+		return
 	}
-}
-
-// lookUpNameOrPackedRefs serves LOOKUP. An error would not do for a missing packed-refs, which Git would take to be missing still.
-func (fs *fileSystem) lookUpNameOrPackedRefs(lookup request) error {
-	if _, name, _ := parseName[fuse.InHeader](lookup); name.Name != packedRefsName || !fs.repositories.isListingRefused(lookup.Pid) {
-		return fs.lookUpName(lookup)
-	}
-	thread, attributes := lookup.Pid, fuse.Attr{Mode: syscall.S_IFREG | 0o444, Nlink: 1}
-	nodeID := fs.internalNames.addPlaceholder(false, func(request request) error {
-		switch {
-		case request.Pid != thread:
-			fs.retries.recordRetry(request.Pid, "")
-			return errPlaceholder
-		case request.Opcode == fusedev.OpGetattr:
-			fusedev.NewOutput[fuse.AttrOut](request.Request).Attr = attributes
-			return nil
-		}
-		return errReferencesUnknown
-	})
-	*fusedev.NewOutput[fuse.EntryOut](lookup.Request) = fuse.EntryOut{NodeId: nodeID, Attr: attributes}
-	return nil
-}
-
-func (users *repositoryUsers) isListingRefused(thread uint32) (isRefused bool) {
-	users.useRefusals(thread, func(user *repositoryUser) { isRefused = user.hasPartialRefs })
-	return isRefused
+	path, _ := fs.cache.GetKernelPath(request.NodeId)
+	fs.logger.Warn("terminated a Git process, which would take an unreachable path for a missing one",
+		"thread", request.Pid, "command", command, "path", path, "error", thread.Terminate())
 }

@@ -8,63 +8,49 @@ import (
 
 const refusedCommand = "test -e " + refusedName
 
-// runAsProgram returns the output of script, which interpreter runs under the executable name program.
-func (mount *testMount) runAsProgram(t *testing.T, program, interpreter, option, script string) (string, error) {
-	command := exec.Command(copyExecutable(t, interpreter, program), option, script)
+// runAsProgram returns the state in which bash ends script, under the executable name program.
+func (mount *testMount) runAsProgram(t *testing.T, program, script string) string {
+	command := exec.Command(copyExecutable(t, "bash", program), "-c", script+"; exit 0")
 	command.Dir = mount.root
-	output, err := command.Output()
-	return string(output), err
+	if err := command.Run(); command.ProcessState == nil {
+		t.Fatal(err)
+	}
+	return command.ProcessState.String()
 }
 
-func TestGitCannotOpenPackedRefsAfterRefusedListing(t *testing.T) {
+const exitedState, terminatedState = "exit status 0", "signal: terminated"
+
+func TestGitIsTerminatedAtMisleadingRefusal(t *testing.T) {
 	mount := startMount(t, longLeaseVariable+"=1")
 	mount.addFile("HEAD", "content")
 	mount.addFile("refs", "content")
-	for _, unaffected := range []string{"11", "00"} {
-		for _, test := range []struct{ program, script, expected string }{
-			{"git-push", refusedCommand + " <refs", "01"},
-			{"git-push", ": <refs", unaffected},
-			{"git-commit", refusedCommand, unaffected},
-			{"git-commit", refusedCommand + " <refs", unaffected},
-			{"git-reset", refusedCommand + "/refs/heads/main", "01"},
-			{"rsync", refusedCommand + " <refs", unaffected},
-		} {
-			actual, err := mount.runAsProgram(t, test.program, "bash", "-c", ": <HEAD; test -e packed-refs; : *; "+test.script+"; test -e packed-refs; printf $?; true <packed-refs; printf $?")
-			if checkError(t, err); actual != test.expected {
-				t.Errorf("stat and open of packed-refs by %s after %q had the statuses %q, expected %q", test.program, test.script, actual, test.expected)
-			}
-		}
-		mount.addFile(packedRefsName, "content")
-	}
-}
-
-func TestGitCleanCannotRemoveAfterRefusal(t *testing.T) {
-	mount := startMount(t)
-	mount.addFile("HEAD", "content")
-	for name, test := range map[string]struct {
-		program, script string
-		isRefused       bool
-	}{
-		"after a refusal":    {"git-clean", "stat '" + refusedName + "'", true},
-		"without a refusal":  {"git-clean", "", false},
-		"by another command": {"git-commit", "stat '" + refusedName + "'", false},
+	for _, test := range []struct{ program, script, expected string }{
+		{"git-push", refusedCommand + " <refs", terminatedState},
+		{"git-push", "trap '' TERM; " + refusedCommand + " <refs", "signal: killed"},
+		{"git-push", "trap 'exit 3' TERM; " + refusedCommand + " <refs", "exit status 3"},
+		{"git-push", ": <refs", exitedState},
+		{"git-commit", refusedCommand, exitedState},
+		{"git-commit", refusedCommand + " <refs", exitedState},
+		{"git-reset", refusedCommand + "/refs/heads/main", terminatedState},
+		{"git-stash", refusedCommand + "/refs/stash", terminatedState},
+		{"git-clean", refusedCommand, terminatedState},
+		{"git-clean", ":", exitedState},
+		{"git-prune", refusedCommand, terminatedState},
+		{"rsync", refusedCommand + " <refs", exitedState},
 	} {
-		mount.addFile(name, "content")
-		if _, err := mount.runAsProgram(t, test.program, "perl", "-e", test.script+"; unlink '"+name+"' or exit 1"); (err != nil) != test.isRefused {
-			t.Errorf("the removal %s returned %v, expected an error: %t", name, err, test.isRefused)
+		if actual := mount.runAsProgram(t, test.program, ": <HEAD; : *; "+test.script); actual != test.expected {
+			t.Errorf("%s has ended %q with %q, expected %q", test.program, test.script, actual, test.expected)
 		}
 	}
 }
 
 func TestRefusedRefsOfWorkTreeIsNoListing(t *testing.T) {
-	for openedName, expected := range map[string]string{"config": "0", "HEAD": "1"} {
+	for openedName, expected := range map[string]string{"config": exitedState, "HEAD": terminatedState} {
 		mount := startMount(t)
 		mount.addFile(openedName, "content")
-		mount.addFile(packedRefsName, "content")
 		mount.callDaemon("RefuseJournal", "refs")
-		actual, err := mount.runAsProgram(t, "git-push", "bash", "-c", ": <"+openedName+"; true <refs; true <packed-refs; printf $?")
-		if err != nil || actual != expected {
-			t.Errorf("open of packed-refs beside %s had the status %q (error %v), expected %q", openedName, actual, err, expected)
+		if actual := mount.runAsProgram(t, "git-push", ": <"+openedName+"; true <refs"); actual != expected {
+			t.Errorf("the process has ended with %q beside %s, expected %q", actual, openedName, expected)
 		}
 	}
 }
@@ -84,6 +70,7 @@ func TestGitCommandsThatOmitTags(t *testing.T) {
 	for arguments, expected := range map[string]bool{
 		"git commit --all": true, "git log main": true, "git log --all": false, "git rev-list --tags=v*": false, "git tag": false,
 		"git branch": true, "git reset --hard :/fix": false, "git reflog expire main": false,
+		"git commit :/tool.py": true, "git commit --fixup=:/fix": false, "git commit --fixup amend::/fix": false, "git commit -aC :/fix": false,
 	} {
 		if actual := omitsRefsEntry(strings.Split(arguments, " "), "tags"); actual != expected {
 			t.Errorf("omitsRefsEntry(%q, tags) = %t, expected %t", arguments, actual, expected)

@@ -42,8 +42,6 @@ type repositoryUser struct {
 	executable string
 	// isRefused tells whether a refusal has followed the open, by the fragment of each repository that it has opened.
 	isRefused map[uint64]bool
-	// hasPartialRefs states that Git was refused in a listing of refs, or as in isTakenForAbsence.
-	hasPartialRefs bool
 }
 
 // repositoryUsers knows the processes that have opened a Git repository. The zero value is empty.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -29,7 +30,7 @@ func (fs *fileSystem) exportCallers() *pb.FileSystemState {
 	defer fs.repositories.mutex.Unlock()
 	for process, user := range fs.repositories.processes {
 		state.RepositoryUsers = append(state.RepositoryUsers, &pb.RepositoryUser{
-			Process: process, StartTime: user.startTime, Executable: []byte(user.executable), IsRefused: maps.Clone(user.isRefused), HasPartialRefs: user.hasPartialRefs,
+			Process: process, StartTime: user.startTime, Executable: []byte(user.executable), IsRefused: maps.Clone(user.isRefused),
 		})
 	}
 	return state
@@ -48,10 +49,13 @@ func (fs *fileSystem) importCallers(state *pb.FileSystemState) {
 	}
 	fs.repositories.processes = map[uint32]*repositoryUser{}
 	for _, exported := range state.RepositoryUsers {
-		user := &repositoryUser{startTime: exported.StartTime, executable: string(exported.Executable), isRefused: map[uint64]bool{}, hasPartialRefs: exported.HasPartialRefs}
+		user := &repositoryUser{startTime: exported.StartTime, executable: string(exported.Executable), isRefused: map[uint64]bool{}}
 		maps.Copy(user.isRefused, exported.IsRefused)
 		fs.repositories.processes[exported.Process] = user
-		if user.hasPartialRefs || slices.Contains(slices.Collect(maps.Values(user.isRefused)), true) {
+		if exported.HasPartialRefs {
+			fs.terminateMarkedGit(exported)
+		}
+		if slices.Contains(slices.Collect(maps.Values(user.isRefused)), true) {
 			fs.repositories.hasRefusals.Store(true)
 		}
 	}
@@ -87,5 +91,13 @@ func (checks *journalChecks) importLocks(file uint64, handle Handle, locks []*pb
 			checks.locks[file] = map[uint64]*sharedLock{}
 		}
 		checks.locks[file][lock.owner] = lock
+	}
+}
+
+// terminateMarkedGit ends a process that a predecessor of format 4 has marked in place of terminateMisledGit.
+func (fs *fileSystem) terminateMarkedGit(user *pb.RepositoryUser) {
+	thread := procfs.Thread(user.Process)
+	if startTime, err := thread.ReadStartTime(); err == nil && startTime == user.StartTime {
+		fs.logger.Warn("terminated a Git process, which has taken an unreachable path for a missing one", "thread", user.Process, "error", thread.Terminate())
 	}
 }

@@ -142,6 +142,20 @@ func (status Status) hasFatalSignal() bool {
 	return (status.parseSignals("SigPnd")|status.parseSignals("ShdPnd"))&fatalSignals != 0
 }
 
+// Terminate sends thread SIGTERM, whose handler can remove lock files, or SIGKILL if it blocks or ignores that. The thread must be
+// waiting for a reply, since its ID could otherwise be reused.
+func (thread Thread) Terminate() error {
+	status, signal := thread.ReadStatus(), syscall.SIGTERM
+	processes := status.ParseNumbers("Tgid")
+	if len(processes) != 1 {
+		return syscall.ESRCH
+	}
+	if (status.parseSignals("SigBlk")|status.parseSignals("SigIgn"))&(1<<(signal-1)) != 0 {
+		signal = syscall.SIGKILL
+	}
+	return os.NewSyscallError("tgkill", syscall.Tgkill(int(processes[0]), int(thread), signal))
+}
+
 // parseSignals returns the bit set in the field name.
 func (status Status) parseSignals(name string) uint64 {
 	signals, _ := strconv.ParseUint(status.getField(name), 16, 64) // A missing field has no signal.
