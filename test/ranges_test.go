@@ -29,7 +29,7 @@ func TestRangeChanges(t *testing.T) {
 	}{
 		{"sharing", checkCopySharesExtents}, {"random", checkRandomRangeChanges}, {"mapping", checkRangeChangesBesideMappings},
 		{"writer", checkCopyBesideWriter}, {"unnamed", checkUnnamedFile}, {"extension", checkExtensionByZeroing},
-		{"unaligned", checkUnalignedCopy}, {"self", checkCopyEndsWithItsSource},
+		{"unaligned", checkUnalignedCopy}, {"self", checkCopyEndsWithItsSource}, {"page", checkCopyIntoLastPageEndsWithItsSource},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			local := cluster.GetPath("vancouver-1", test.name)
@@ -197,6 +197,28 @@ func checkCopyEndsWithItsSource(t *testing.T, local, remote string) {
 		expected := slices.Concat(content, make([]byte, test.targetOffset-test.size), content[test.sourceOffset:])
 		_, err = unix.CopyFileRange(int(file.Fd()), &test.sourceOffset, int(file.Fd()), &test.targetOffset, length, 0)
 		harness.RequireNoError(t, errors.Join(err, harness.CheckContent(local+name, expected), harness.CheckContent(remote+name, expected)))
+	}
+}
+
+func checkCopyIntoLastPageEndsWithItsSource(t *testing.T, local, remote string) {
+	const content, targetOffset = "header\nother\n", 2000
+	for name, hasPages := range map[string]bool{"/plain": false, "/mapped": true} {
+		harness.RequireNoError(t, os.WriteFile(local+name, []byte(content[:7]), 0o644))
+		file := openForTest(t, remote+name, os.O_RDWR)
+		if hasPages {
+			_, err := unix.Sendfile(int(openForTest(t, os.DevNull, os.O_WRONLY).Fd()), int(file.Fd()), new(int64), 1)
+			harness.RequireNoError(t, err)
+		}
+		harness.RequireNoError(t, os.WriteFile(local+name, []byte(content), 0o644))
+		copiedLength, err := 0, error(unix.EINTR)
+		for attempt := 0; attempt < 5 && errors.Is(err, unix.EINTR); attempt++ {
+			copiedLength, err = unix.CopyFileRange(int(file.Fd()), new(int64), int(file.Fd()), new(int64(targetOffset)), 1000, 0)
+		}
+		if err != nil || copiedLength != len(content) {
+			t.Fatalf("the copy within %s has %d bytes (error %v), expected %d", name, copiedLength, err, len(content))
+		}
+		expected := slices.Concat([]byte(content), make([]byte, targetOffset-len(content)), []byte(content))
+		harness.RequireNoError(t, errors.Join(file.Close(), harness.CheckContent(local+name, expected)))
 	}
 }
 

@@ -120,3 +120,11 @@ A writer that ignores the lock of an idle appender made 6,359 appends in 15 s in
 | The reader pauses for 20 ms, so that there are at most 64 recalls between two appends | 0 of 2,000 |
 
 The earlier attempt had taken the write lease at the probe too. It lacked the wait: the recall that ended this lease took the `fallocate` for a call that might need it, and set the marker at once.
+
+## A copy within one file that the mount cannot serve
+
+The kernel's own copy reads on into the hole that it has just created: 1,000 bytes came from a file of 13. If the range exceeds the true size, the mount now gives the kernel that size and fails the
+call with `EINTR`. The repeated call is shortened by the kernel. The first attempt used `replaceMarker`, which does nothing for a file with pages and without the write lease, so that each repetition failed. `FetchExactSize` acquires that lease.
+
+**Cost.** One read of the attributes for each forward copy within one file that the kernel makes, and one `EINTR`, which Python and Go repeat by themselves.
+**Tests.** `TestRangeChanges/page`, and `known/copy_within_file_exceeds_source`, which now passes.

@@ -1,8 +1,10 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"syscall"
@@ -74,13 +76,32 @@ func (fs *fileSystem) zeroRange(request request, input *fuse.FallocateIn) error 
 	return err
 }
 
-// copyRange serves copy_file_range(2). After volume.ErrCannotShare, the kernel copies the bytes through its page cache.
+var errCopyExceedsSource = fmt.Errorf("the kernel has not shortened a copy within one file to the end of that file: %w", syscall.EINTR)
+
+// copyRange serves copy_file_range(2). The kernel shortens the range to its own size, which can be the marker. Its own copy within one
+// file would then go on to read the hole that it creates, so the caller must repeat such a call with the true size.
+func (fs *fileSystem) copyRange(request request) error {
+	input, _ := fusedev.ParseInput[fuse.CopyFileRangeIn](request.Request)
+	err := fs.shareRange(request, input)
+	if !errors.Is(err, volume.ErrCannotShare) || input.NodeIdOut != request.id || input.OffOut <= input.OffIn {
+		return err
+	}
+	attributes, err := fs.backend.GetAttributes(request.getReadContext(), request.id)
+	if err != nil {
+		return err
+	}
+	if attributes.Size <= input.OffIn || input.OffIn+input.Len <= attributes.Size {
+		return volume.ErrCannotShare
+	}
+	return cmp.Or(fs.cache.FetchExactSize(uninterruptible, request.id), errCopyExceedsSource)
+}
+
+// shareRange makes the copy itself. After volume.ErrCannotShare, the kernel copies the bytes through its page cache.
 //
 // After a success, the kernel discards each page that the copy touches, with the stores that a mapping has made beside the copy. So
 // a copy here starts at a page boundary, and ends at one or at the end of the file. Nor does it have 0 bytes, for which
 // some kernels discard all pages. A copy to pages beyond the end of its own file needs no alignment, because those have no stores.
-func (fs *fileSystem) copyRange(request request) error {
-	input, _ := fusedev.ParseInput[fuse.CopyFileRangeIn](request.Request)
+func (fs *fileSystem) shareRange(request request, input *fuse.CopyFileRangeIn) error {
 	source, pageMask := fs.files.getState(input.FhIn), uint64(os.Getpagesize()-1)
 	change := rangeChange{request: request, file: fs.files.getState(input.FhOut), offset: input.OffOut}
 	change.request.id = input.NodeIdOut // The node ID of a file is its fragment's.
@@ -97,7 +118,6 @@ func (fs *fileSystem) copyRange(request request) error {
 	if err := errors.Join(fs.mappings.WaitForStores(request.id), fs.mappings.WaitForStores(target)); err != nil {
 		return err
 	}
-	// The kernel shortens the range to its own size, which can be the marker. Its copy would then go on to read the hole that it creates.
 	var exceedsSource bool
 	if mayReadOwnWrites {
 		attributes, err := fs.backend.GetAttributes(request.getReadContext(), target)

@@ -60,7 +60,7 @@ func (cache *Cache) GuardSize(ctx context.Context, file uint64) (finish func(may
 				return
 			}
 			cache.waitForRecalls(file)
-			mayRestore = cache.fetchExactSize(ctx, file) == nil
+			mayRestore = cache.FetchExactSize(ctx, file) == nil
 		}
 	}
 }
@@ -125,7 +125,7 @@ func (cache *Cache) demandLockedSize(file uint64) {
 	cache.waitForRecalls(file)
 	// The prefetch fails instead of fencing a silent writer. It also requests the release of this mount's own write lease.
 	if cache.backend.GetLeaseExpiry(file) != 0 || cache.backend.PrefetchReadLease(context.Background(), file, volume.RequestRelease) == nil {
-		_ = cache.fetchExactSize(context.Background(), file)
+		_ = cache.FetchExactSize(context.Background(), file)
 	}
 }
 
@@ -134,8 +134,8 @@ func (cache *Cache) waitForRecalls(file uint64) {
 	cache.waitWhile(file, leaseTimeout, func(pages *pageState) bool { return pages.recallingCount > 0 })
 }
 
-// fetchExactSize gives the kernel the true size of a file that has users, and demands the leases that this needs.
-func (cache *Cache) fetchExactSize(ctx context.Context, file uint64) error {
+// FetchExactSize gives the kernel the true size of a file that has users, and demands the leases that this needs.
+func (cache *Cache) FetchExactSize(ctx context.Context, file uint64) error {
 	fetch := func() (volume.Attributes, error) { return cache.backend.GetAttributes(ctx, file) }
 	grant, err := cache.FetchAttributes(ctx, fetch, SizeFromKernel, Requester{})
 	if grant.sizeReader != nil {

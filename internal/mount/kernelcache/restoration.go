@@ -220,6 +220,6 @@ func (cache *Cache) RefreshSizeForLock(ctx context.Context, file uint64) {
 	if !hasUsers {
 		cache.refreshUnleasedSize(ctx, file)
 	} else if !isExact {
-		_ = cache.fetchExactSize(ctx, file)
+		_ = cache.FetchExactSize(ctx, file)
 	}
 }
