@@ -51,3 +51,11 @@ The first check of an inode that the kernel had before a remote `chmod` or `chow
 Without a lease, each is a round trip. An ACL that leaves the mode alone costs one notification. Nothing changes for unchanged permissions.
 
 The wait for the refresh still ends after 1 s, because the requester can hold a lock that the walk needs. The reply is then stored unless something has overtaken it.
+
+## After a failed refresh
+
+The refresh of a removed file always fails, and the kernel then granted `access` by the old mode whenever it ignored the reply (bug 313). Opens, lookups and changes are checked again by the mount or the owner, so only
+`access` and `chdir` were exposed. While the kernel is not proved to have the mode, the mount now evaluates those calls itself, and fails the GETATTR with `EACCES` (`TestCheckUsesANewModeAlthoughTheRefreshFails`: 3 of 3 wrong before).
+
+`ESTALE` for each check whose result can differ was rejected by reading: the refresh of a removed file never succeeds, so that error would last, also for permitted calls.
+The cost is three reads of `/proc` for such a check, and one for another GETATTR of that inode. A false refusal remains possible, and so does a grant to a caller whose groups are unknown.

@@ -6,8 +6,10 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
@@ -39,6 +41,40 @@ func (fs *fileSystem) checkRequestAccess(request request) error {
 		return err
 	}
 	return request.checkAccess(&attributes, access)
+}
+
+// checkAccessCall repeats the kernel's check for a GETATTR of access(2) or chdir(2), if the kernel may lack the permissions in
+// attributes. No request follows these calls that checkRequestAccess or an owner could refuse.
+func (fs *fileSystem) checkAccessCall(request request, attributes *volume.Attributes) error {
+	const accessCallNumber = 21 // This is access(2) of x86-64. On arm64 it is a call without a path.
+	if request.Pid == 0 || fs.refresher.isOwnRequest(request) || !fs.cache.MayLackPermissions(request.NodeId, attributes) {
+		return nil
+	}
+	call, err := procfs.Thread(request.Pid).ReadSystemCall()
+	var access permission.Access
+	switch {
+	case err != nil || call.MayBe32Bit:
+		return nil
+	case call.Number == accessCallNumber:
+		access = permission.Access(call.Arguments[1])
+	case call.Number == unix.SYS_FACCESSAT || call.Number == unix.SYS_FACCESSAT2:
+		access = permission.Access(call.Arguments[2])
+	case call.Number == unix.SYS_CHDIR || call.Number == unix.SYS_FCHDIR:
+		access = permission.Search
+	default:
+		return nil
+	}
+	stack := request.readStack()
+	if !isPermissionStack(stack) {
+		return nil
+	}
+	if hasFrame(stack, "link_path_walk") { // The directory is not the last of the path.
+		access = permission.Search
+	}
+	if caller := request.getCaller(); !caller.HasUnknownGroups {
+		return permission.CheckAccess(caller, access, attributes.GetPermissions())
+	}
+	return nil
 }
 
 // readCheckedAttributes returns the permissions of id. For a sealed root, GetPermissions would also need a lease on its name.

@@ -85,6 +85,9 @@ func (fs *fileSystem) getAttributes(request request) error {
 	if err := fs.checkPinnedAttributes(request, &attributes); err != nil {
 		return err
 	}
+	if err := fs.checkAccessCall(request, &attributes); err != nil {
+		return err
+	}
 	if err := fs.admitWalk(request, &attributes); err != nil {
 		return err
 	}

@@ -130,6 +130,27 @@ func TestCheckUsesANewModeAlthoughTheKernelIgnoresItsReply(t *testing.T) {
 	}
 }
 
+// RemoveWithMode is another mount's chmod and unlink of the file with the name "file".
+func (daemon *Daemon) RemoveWithMode(mode uint32, _ *bool) error {
+	backend := daemon.backend
+	backend.mutex.Lock()
+	backend.files[backend.names["file"]].mode = mode
+	backend.mutex.Unlock()
+	return daemon.RemoveName("file", nil)
+}
+
+func TestCheckUsesANewModeAlthoughTheRefreshFails(t *testing.T) {
+	mount := startMountForOtherUser(t)
+	mount.addFile("file", "")
+	file := mount.openFile("file", unix.O_PATH)
+	var status unix.Stat_t
+	checkError(t, unix.Fstat(int(file.Fd()), &status))
+	mount.callDaemon("RemoveWithMode", uint32(0o600))
+	for range 3 {
+		mount.checkAccessDuring(file, status.Ino, false, func() { mount.callDaemon("InvalidateInode", status.Ino) })
+	}
+}
+
 func TestKernelKeepsTheACLOfTheRoot(t *testing.T) {
 	const walkCount = 1000
 	mount := startMountForOtherUser(t)

@@ -138,8 +138,9 @@ func (fs *fileSystem) runOwnCalls(key string, timeout time.Duration, makeCalls f
 // refreshPermissions makes the kernel's inode nodeID have the permissions of attributes, or later ones.
 func (fs *fileSystem) refreshPermissions(nodeID uint64, attributes volume.Attributes) {
 	call := fs.joinOwnCall(fmt.Sprint(nodeID, attributes.Mode, attributes.UID, attributes.GID), func(mountPoint string) error {
-		defer fs.cache.ConfirmPermissions(nodeID, &attributes)
-		return fs.storePermissions(mountPoint, nodeID, &attributes)
+		err := fs.storePermissions(mountPoint, nodeID, &attributes)
+		fs.cache.FinishRefresh(nodeID, &attributes, err == nil)
+		return err
 	})
 	deadline := time.Now().Add(refreshTimeout)
 	for fragment.IsDirectory(attributes.ID) && errors.Is(call.waitUnlessBlocked(time.Until(deadline)), errOwnCallBlocked) {
@@ -147,7 +148,7 @@ func (fs *fileSystem) refreshPermissions(nodeID uint64, attributes volume.Attrib
 			return // The requester may hold a lock that the path walk needs.
 		}
 	}
-	_ = fs.waitForOwnCall(call, time.Until(deadline)) // After a failure, the kernel can check against the old permissions (bug 313).
+	_ = fs.waitForOwnCall(call, time.Until(deadline)) // After a failure, checkAccessCall prevents a grant by the old permissions.
 }
 
 func (fs *fileSystem) storePermissions(mountPoint string, nodeID uint64, attributes *volume.Attributes) error {

@@ -27,6 +27,8 @@ type sentAttributes struct {
 	newest  permissionsOrder
 	// isUnconfirmed states that the mode or an owner has changed, and the kernel may have ignored each reply with that.
 	isUnconfirmed bool
+	// isUnproven is the same, except that a failed refresh does not clear it.
+	isUnproven bool
 	// The kernel may still be applying a change of those until these times.
 	permissionsSettleAt, contentSettlesAt instant
 	ownChange                             ownChange
@@ -71,6 +73,7 @@ func (sent *sentAttributes) recordReply(attributes *volume.Attributes, isOutdate
 		if sent.contentSettlesAt = getNow().addDuration(ReplyMargin); sent.permissions != getPermissions(attributes) {
 			sent.permissionsSettleAt = sent.contentSettlesAt
 			sent.isUnconfirmed = sent.isUnconfirmed || !sent.permissions.hasSameModeAndOwners(getPermissions(attributes))
+			sent.isUnproven = sent.isUnproven || sent.isUnconfirmed
 		}
 	}
 	if !isOutdated {

@@ -113,11 +113,27 @@ func (cache *Cache) NeedsRefresh(nodeID uint64, attributes *volume.Attributes, c
 	return needsRefresh
 }
 
-// ConfirmPermissions records that the kernel has stored the mode and the owners of attributes in nodeID, or cannot be made to.
+// ConfirmPermissions records that the kernel has stored the mode and the owners of attributes in nodeID.
 func (cache *Cache) ConfirmPermissions(nodeID uint64, attributes *volume.Attributes) {
+	cache.FinishRefresh(nodeID, attributes, true)
+}
+
+// FinishRefresh is ConfirmPermissions if isStored. Otherwise it records that the kernel cannot be made to store them.
+func (cache *Cache) FinishRefresh(nodeID uint64, attributes *volume.Attributes, isStored bool) {
 	cache.updateNode(nodeID, func(node *node) {
-		node.sent.isUnconfirmed = node.sent.isUnconfirmed && !node.sent.permissions.hasSameModeAndOwners(getPermissions(attributes))
+		if sent := &node.sent; sent.permissions.hasSameModeAndOwners(getPermissions(attributes)) {
+			sent.isUnconfirmed, sent.isUnproven = false, sent.isUnproven && !isStored
+		}
 	})
+}
+
+// MayLackPermissions reports whether the kernel's inode nodeID may have another mode or other owners than attributes.
+func (cache *Cache) MayLackPermissions(nodeID uint64, attributes *volume.Attributes) (mayLack bool) {
+	cache.updateNode(nodeID, func(node *node) {
+		sent := &node.sent
+		mayLack = sent.isUnproven || sent.permissions.mode != 0 && !sent.permissions.hasSameModeAndOwners(getPermissions(attributes))
+	})
+	return mayLack
 }
 
 // orderPermissions reports whether attributes has older permissions than an earlier reply, which it can only if they were read at the

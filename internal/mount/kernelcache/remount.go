@@ -32,7 +32,7 @@ func (cache *Cache) exportNode(nodeID uint64, node *node) *pb.KernelNode {
 	exported := &pb.KernelNode{
 		NodeId: nodeID, Fragment: cache.GetFragmentID(nodeID), LookupCount: node.lookupCount, ParentNodeId: node.parentNodeID, SupersededIn: node.supersededIn,
 		Mode: sent.permissions.mode, Uid: sent.permissions.uid, Gid: sent.permissions.gid, Size: sent.content.size, CtimeNs: sent.content.ctimeNs, LinkCount: sent.linkCount,
-		MayLackPermissions: sent.skipped != permissions{} || sent.isUnconfirmed, HasCapabilityProbe: node.pages.size.isProbed,
+		MayLackPermissions: sent.skipped != permissions{} || sent.isUnproven, HasCapabilityProbe: node.pages.size.isProbed,
 	}
 	exported.Acl, exported.MayHaveAcls = []byte(sent.permissions.acl), node.acl.mayBeCached()
 	for _, acl := range node.acl.access {
@@ -83,7 +83,7 @@ func importNode(exported *pb.KernelNode) *node {
 	}
 	sent.content, sent.linkCount, sent.repliedLinkCount = contentSerial{exported.Size, exported.CtimeNs}, exported.LinkCount, exported.LinkCount
 	if exported.MayLackPermissions {
-		sent.skipped, sent.isUnconfirmed = sent.permissions, true
+		sent.skipped, sent.isUnconfirmed, sent.isUnproven = sent.permissions, true, true
 	}
 	imported.pages.kernel, imported.pages.size.isProbed = coherence.ImportFile(coherence.Instant(getNow()), exported.File), exported.HasCapabilityProbe
 	if len(exported.MissingNames) > 0 {
