@@ -24,13 +24,9 @@ the connection through which the dead mount's watchdog may still be dropping pag
 During the second in which open files stay usable, all calls are served. Refusing only new opens was rejected: Git would take the refs that it
 cannot open for absent while its removals still succeed.
 
-## Without root (bug 780)
-
-`fusermount3` calls `lstat`, `access` and `statfs` on the mount point, which fail on a dead mount, so it cannot cover one. The directory must also be
-writable for the user at that instant. The restart therefore detaches the dead mount just before it runs the helper, after all checks that can fail.
-Closing that gap needs a process that keeps the connection across the restart.
-
 ## Results
 
 The job above now has 0 saves that the cluster lacks. A shell loop that polls for a file below the mount point saw none in six restarts, with
 private and with shared propagation, and in a slave namespace.
+
+A mount without root ([780](bugs/780-restart-without-root.md)) and a line in `/etc/fstab` ([875](bugs/875-fstab-restart.md)) need other means.

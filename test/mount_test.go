@@ -56,7 +56,7 @@ func (fixture *mountFixture) isMounted() bool {
 // getMountArguments returns the command line of a mount in the foreground, with the program.
 func (fixture *mountFixture) getMountArguments() []string {
 	arguments := []string{string(harness.Program), "mount", "--cluster", fixture.clusterPath, "--cert", fixture.certificatePath, fixture.mountPoint}
-	return append(append(arguments, fixture.extraFlags...), sim.GetTracingFlags()...)
+	return append(append(arguments, sim.GetTracingFlags()...), fixture.extraFlags...)
 }
 
 // startProcess returns a mount process in the foreground, once it serves.

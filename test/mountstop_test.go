@@ -150,6 +150,21 @@ func TestMountUnitNeverUncoversTheDirectoryBelow(t *testing.T) {
 	finishWatch(1)
 }
 
+// systemd restarts the unit of a line in /etc/fstab with umount and mount.
+func TestNoSaveLandsBelowAnFstabMount(t *testing.T) {
+	fixture := newRootMountFixture(t)
+	t.Cleanup(func() {
+		harness.RequireNoError(t, errors.Join(fixture.detachMount(), exec.Command("chattr", "-i", fixture.mountPoint).Run()))
+	})
+	for _, name := range []string{"first", "second"} {
+		helper := exec.Command(string(harness.Program), fixture.clusterPath, fixture.mountPoint, "-o", "_netdev,log_file=/dev/null,cert="+fixture.certificatePath)
+		expectOutput(t, helper, true, "")
+		harness.RequireNoError(t, errors.Join(os.WriteFile(fixture.getPath(name), nil, 0o644), fixture.detachMount()))
+		expectErrno(t, "a save below the mount point", os.WriteFile(fixture.getPath("frame"), nil, 0o644), syscall.EPERM)
+		expectErrno(t, "mkdir below the mount point", os.Mkdir(fixture.getPath("shot"), 0o755), syscall.EPERM)
+	}
+}
+
 func TestStoppedMountFailsItsLockWaiters(t *testing.T) {
 	first, second := startTwoMounts(t)
 	harness.RequireNoError(t, os.WriteFile(first.getPath("lock"), nil, 0o644))

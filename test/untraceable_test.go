@@ -23,6 +23,7 @@ func TestMountRefusesToStartWithoutTracing(t *testing.T) {
 	for cause, launcher := range map[string][]string{
 		"CAP_SYS_PTRACE": {"setpriv", "--bounding-set=-sys_ptrace"},
 		"CAP_SYS_ADMIN":  {"setpriv", "--bounding-set=-sys_admin"},
+		"CAP_KILL":       {"setpriv", "--bounding-set=-kill"},
 		"PID namespace":  {"unshare", "--pid", "--fork", "--kill-child"},
 	} {
 		fixture := newMountFixture(t)
@@ -67,6 +68,28 @@ func TestCallerOutsideThePIDNamespaceIsRefused(t *testing.T) {
 
 	root, _ = second.startContainedMount("-o", "allow_untraceable_callers")
 	harness.RequireNoError(t, harness.CheckContent(filepath.Join(root, "scene"), []byte("saved")))
+}
+
+func TestUntraceableCallersWaitForAHealByDefault(t *testing.T) {
+	fixture := newMountFixture(t)
+	fixture.extraFlags = []string{"--allow-untraceable-callers"}
+	arguments := slices.DeleteFunc(fixture.getMountArguments(), func(argument string) bool { return argument == "--on-unreachable=refuse" })
+	process := exec.Command(arguments[0], arguments[1:]...)
+	harness.RequireNoError(t, process.Start())
+	t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
+	harness.WaitUntil(t, "the mount exists", func() error {
+		if !fixture.isMounted() {
+			return os.ErrNotExist
+		}
+		return os.WriteFile(fixture.getPath("scene"), nil, 0o644)
+	})
+	for node := range uint32(3) {
+		fixture.cluster.StopNode(node + 1)
+	}
+	reader := exec.Command("timeout", "-s", "KILL", "--foreground", "12", "sh", "-c", `while cat "$0"; do sleep 0.2; done`, fixture.getPath("scene"))
+	if err := reader.Run(); reader.ProcessState.ExitCode() != 128+int(syscall.SIGKILL) {
+		t.Errorf("the reader has ended with %v, expected it to wait", err)
+	}
 }
 
 func TestOpenIsRefusedOnceTheMountHasLostItsRoot(t *testing.T) {

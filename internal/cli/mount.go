@@ -19,7 +19,7 @@ import (
 type mountOptions struct {
 	daemonOptions
 	logPath, pidPath                string
-	isTakeover                      bool
+	isTakeover, isHelperCall        bool
 	metadataCacheMiB, blockCacheMiB uint32
 	isBackground, hasCachedReads    bool
 	allowsUntraceableCallers        bool
@@ -56,6 +56,10 @@ Descriptors, mappings, locks, working directories and bind mounts keep working.
 			if options.certificatePath == "" {
 				return errors.New("--cert (in /etc/fstab, the option cert=FILE) is required")
 			}
+			// The checks for Git and SQLite cannot recognize an untraceable caller, which would take a refusal for absence.
+			if options.allowsUntraceableCallers && !command.Flags().Changed("on-unreachable") {
+				options.onUnreachable = true
+			}
 			if options.hasStrictStat {
 				if err := fusefs.CheckStrictStat(); err != nil {
 					return err
@@ -65,6 +69,7 @@ Descriptors, mappings, locks, working directories and bind mounts keep working.
 				return nil
 			}
 			if options.isBackground && !isBackgroundProcess() {
+				options.protectMountPoint(arguments[0], command.ErrOrStderr())
 				return startBackgroundProcess(command.Context(), options.logPath)
 			}
 			err := options.runMount(command.Context(), arguments[0], options.newLogger(command).With("mount_point", arguments[0]))
@@ -80,7 +85,7 @@ Descriptors, mappings, locks, working directories and bind mounts keep working.
 	flags.Uint32Var(&options.fuse.ReadAheadKiB, "read-ahead-kib", 0, "the kernel's read-ahead, 0 for its default of 128; needs root")
 	flags.BoolVar(&options.hasCachedReads, "cached-reads", false, "let read(2) use the page cache: faster, but a read that races with a change of size can return zeros")
 	flags.BoolVar(&options.allowsUntraceableCallers, fusefs.AllowUntraceableFlag, false,
-		"serve callers whose system calls the mount cannot read, as without root or from outside its PID namespace; their calls can lose data")
+		"serve callers whose system calls the mount cannot read, as without root or from outside its PID namespace; their calls can lose data. It implies --on-unreachable=wait")
 	flags.BoolVar(&options.hasStrictStat, "strict-stat", false,
 		"in a cut, refuse stat(2) of a remote directory instead of showing old times; sqlite3, git init and rsync then fail below it")
 	flags.StringVar(&options.subdirectoryPath, "subdir", "/", "`directory` of the file system that the mount point shows")
@@ -90,6 +95,8 @@ Descriptors, mappings, locks, working directories and bind mounts keep working.
 	flags.StringVar(&options.pidPath, "pid-file", "", "`file` that gets the ID of the process that serves the mount")
 	flags.BoolVar(&options.isBackground, "background", false, "return once mounted, and log to --log-file")
 	flags.StringVar(&options.logPath, "log-file", "/var/log/roamfs-mount.log", "log `file` of a mount in the background")
+	flags.BoolVar(&options.isHelperCall, helperCallFlag, false, "")
+	flags.Lookup(helperCallFlag).Hidden = true
 	flags.StringSliceVarP(&options.optionList, "options", "o", nil, "comma-separated mount `options`")
 	return command
 }
@@ -107,7 +114,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	}
 	if o.onUnreachable {
 		if err := fusedev.CheckNoRequestTimeout(fusedev.SettingsDirectory); err != nil {
-			return fmt.Errorf("--on-unreachable=wait: %w", err)
+			return fmt.Errorf("--on-unreachable=wait, which --%s implies: %w", fusefs.AllowUntraceableFlag, err)
 		}
 	}
 	o.reloadOnSignal(ctx, credentials, logger)

@@ -29,6 +29,8 @@ const (
 	backgroundVariable = "ROAMFS_MOUNT_BACKGROUND"
 	startupDescriptor  = 3
 	startupSuccess     = "mounted"
+	// helperCallFlag is hidden. It states that mount(8) runs this program.
+	helperCallFlag = "helper-call"
 )
 
 // ignoredMountOptions concern only mount(8) and systemd, or are always in effect.
@@ -43,7 +45,7 @@ func translateMountHelperCall(arguments []string) []string {
 	if optionIndex < 2 || optionIndex+1 == len(arguments) || !strings.Contains(arguments[0], "/") {
 		return arguments
 	}
-	return []string{"mount", "--background", "--cluster", arguments[0], "-o", arguments[optionIndex+1], "--", arguments[1]}
+	return []string{"mount", "--background", "--" + helperCallFlag, "--cluster", arguments[0], "-o", arguments[optionIndex+1], "--", arguments[1]}
 }
 
 // mountAllPattern matches the /proc/PID/cmdline of "mount -a". The letters are its options without a value.
@@ -64,6 +66,17 @@ func (o *mountOptions) isSkippedByMountAll(mountPoint string) bool {
 		ancestors = ancestor.ReadStatus().ParseNumbers("PPid")
 	}
 	return false
+}
+
+// protectMountPoint is for a line of /etc/fstab, whose systemd unit unmounts at each restart. An automount covers the directory by itself.
+// A failure does not stop the mount, since all saves would then go to the local disk.
+func (o *mountOptions) protectMountPoint(mountPoint string, warnings io.Writer) {
+	if !o.isHelperCall || slices.Contains(o.optionList, "x-systemd.automount") {
+		return
+	}
+	if err := fusedev.ProtectMountPoint(mountPoint); err != nil {
+		fmt.Fprintln(warnings, "roamfs: warning: programs can save to the local disk while this is unmounted:", err)
+	}
 }
 
 // applyOptionList sets the flags that -o names, and passes the remaining options to the kernel.

@@ -22,7 +22,7 @@ var GetTracingFlags = sync.OnceValue(func() []string {
 		return nil
 	}
 	slog.Warn("mounts get --"+fusefs.AllowUntraceableFlag+", with which some calls can lose data", "reason", err)
-	return []string{"--" + fusefs.AllowUntraceableFlag}
+	return []string{"--" + fusefs.AllowUntraceableFlag, "--on-unreachable=refuse"} // A later flag can replace that policy.
 })
 
 // DetachMounts lazily unmounts everything at or below path. It never accesses a mount, so it also

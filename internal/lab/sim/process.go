@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -121,13 +120,14 @@ func (p *process) getArguments(topology *Topology) []string {
 	if p.kind == KindNode {
 		return append(arguments, "--name", p.id, "--data", p.getPath())
 	}
+	arguments = append(arguments, GetTracingFlags()...)
 	if topology.WaitsForHeal {
 		arguments = append(arguments, "--on-unreachable=wait")
 	}
 	if topology.HasCachedReads {
 		arguments = append(arguments, "--cached-reads")
 	}
-	return slices.Concat(arguments, GetTracingFlags(), []string{p.getPath()})
+	return append(arguments, p.getPath())
 }
 
 // getLiveRun returns nil unless the process is running or paused.
@@ -148,6 +148,11 @@ func (p *process) getLiveRun() *processRun {
 func (p *process) startRun(command *exec.Cmd) error {
 	if err := os.MkdirAll(p.getPath(), 0o755); err != nil && !errors.Is(err, os.ErrExist) { // A dead mount gives EEXIST.
 		return err
+	}
+	if p.kind == KindMount && os.Geteuid() != 0 { // Only root can replace a dead mount.
+		if err := DetachMounts(p.getPath()); err != nil {
+			return err
+		}
 	}
 	logFile, err := openLog(p.getLogPath())
 	if err != nil {

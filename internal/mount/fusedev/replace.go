@@ -21,6 +21,10 @@ const moveMountBeneath = 0x200
 // refuses it without a request to its site.
 const probeXattrName = "system.roamfs.probe"
 
+// errDeadMountWithoutRoot is due to the helper program, which refuses a mount point that it cannot stat.
+var errDeadMountWithoutRoot = errors.New(`a stopped mount is there, and only root can replace it without uncovering the local directory below it: ` +
+	`stop the programs that use it, run "` + helperProgram + ` -u" on it, and mount again; "mount --takeover" replaces a running mount`)
+
 // IsDead reports whether the mount at mountPoint has lost its process. It blocks while that process is paused.
 func IsDead(mountPoint string) bool {
 	_, err := unix.Getxattr(mountPoint, probeXattrName, nil)
@@ -41,11 +45,7 @@ func IsServed(mountPoint, source string) bool {
 // replaceDeadMount is attachMountPoint for a mount point that has a dead mount.
 func replaceDeadMount(mountPoint string, options Options, flags uintptr) (int, error) {
 	if os.Geteuid() != 0 {
-		// The helper program refuses a mount point that it cannot stat, so the directory is uncovered while that program runs.
-		if err := DetachMountPoint(mountPoint); err != nil {
-			return 0, err
-		}
-		return attachMountPoint(mountPoint, options, flags)
+		return 0, errDeadMountWithoutRoot
 	}
 	descriptor := -1
 	err := replaceAsRoot(mountPoint, func() (err error) {

@@ -23,7 +23,7 @@ def terminate_mount(simulation, name):
 def start_contained_mount(simulation, site):
     """Replace the stopped mount of site by one in a new PID namespace."""
     (cluster_path, certificate_path), mount_path = simulation.get_client_files(site), simulation.get_mount_path(site)
-    process = subprocess.Popen(["unshare", "--fork", "--kill-child", "--pid", PROGRAM, "mount", "--allow-untraceable-callers",
+    process = subprocess.Popen(["unshare", "--fork", "--kill-child", "--pid", PROGRAM, "mount", "--allow-untraceable-callers", "--on-unreachable=refuse",
                                 "--cluster", cluster_path, "--cert", certificate_path, mount_path],
                                stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     simulation.cleanup.callback(subprocess.run, ["umount", "--force", "--lazy", "--no-canonicalize", mount_path], capture_output=True)

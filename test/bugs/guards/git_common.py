@@ -6,6 +6,8 @@ import threading
 IS_WAITING = "--wait" in sys.argv
 # POLICY_FLAGS apply to `sim up` and to `mount`.
 POLICY_FLAGS = ("--on-unreachable=wait",) if IS_WAITING else ()
+# UNTRACEABLE_FLAGS apply to a mount in a container, which waits by default.
+UNTRACEABLE_FLAGS = ("--allow-untraceable-callers", *(() if IS_WAITING else ("--on-unreachable=refuse",)))
 CUT_SECONDS = 8
 
 

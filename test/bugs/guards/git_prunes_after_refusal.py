@@ -7,7 +7,7 @@ With --wait, the mounts have --on-unreachable=wait, and the link heals while the
 import concurrent.futures
 import glob
 
-from git_common import POLICY_FLAGS, heal_later, run_git
+from git_common import POLICY_FLAGS, UNTRACEABLE_FLAGS, heal_later, run_git
 from guards_common import *
 
 GC = ("gc", "--quiet", "--prune=now")
@@ -70,7 +70,7 @@ def test_pruning(simulation):
     simulation.run_sim("link", "vancouver", "tokyo", "--rtt", "4ms")
     host_root = root = simulation.get_mount_point("vancouver-1")
     if "--container" in sys.argv:
-        root = simulation.start_mount("container", "vancouver", ("--allow-untraceable-callers", *POLICY_FLAGS), launcher=("unshare", "--fork", "--kill-child=TERM", "--pid"))
+        root = simulation.start_mount("container", "vancouver", UNTRACEABLE_FLAGS, launcher=("unshare", "--fork", "--kill-child=TERM", "--pid"))
 
     def run_cases(function):
         with concurrent.futures.ThreadPoolExecutor(len(CASES)) as executor:

@@ -14,7 +14,7 @@ def test_fetch(simulation):
     simulation.run_sim("link", "vancouver", "tokyo", "--rtt", "4ms")
     host_root = root = simulation.get_mount_point("vancouver-1")
     if not USES_SEARCH_PATH:
-        root = simulation.start_mount("container", "vancouver", ["--allow-untraceable-callers"], launcher=("unshare", "--fork", "--kill-child=TERM", "--pid"))
+        root = simulation.start_mount("container", "vancouver", ["--allow-untraceable-callers", "--on-unreachable=refuse"], launcher=("unshare", "--fork", "--kill-child=TERM", "--pid"))
     os.makedirs(origin := f"{root}/own/origin")
     os.mkdir(f"{root}/remote")
     run_git(origin, "init", "--template=", "--initial-branch=main")

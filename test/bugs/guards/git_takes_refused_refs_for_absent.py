@@ -6,7 +6,7 @@ With --wait, the mounts have --on-unreachable=wait, and the link heals while the
 """
 import concurrent.futures
 
-from git_common import POLICY_FLAGS, heal_later, run_git
+from git_common import POLICY_FLAGS, UNTRACEABLE_FLAGS, heal_later, run_git
 from guards_common import *
 
 FETCH, PUSH, CLEAN = ("-C", "../clone", "fetch", "--prune"), ("push", "--mirror", "../mirror"), ("clean", "-fd")
@@ -67,7 +67,7 @@ def test_commands(simulation):
     simulation.run_sim("link", "vancouver", "tokyo", "--rtt", "4ms")
     host_root = root = simulation.get_mount_point("vancouver-1")
     if "--container" in sys.argv:
-        root = simulation.start_mount("container", "vancouver", ("--allow-untraceable-callers", *POLICY_FLAGS), launcher=("unshare", "--fork", "--kill-child=TERM", "--pid"))
+        root = simulation.start_mount("container", "vancouver", UNTRACEABLE_FLAGS, launcher=("unshare", "--fork", "--kill-child=TERM", "--pid"))
 
     def run_cases(function):
         with concurrent.futures.ThreadPoolExecutor(len(CASES)) as executor:

@@ -9,7 +9,7 @@ from guards_common import *
 def test_removal(simulation):
     simulation.run_sim("link", "vancouver", "tokyo", "--rtt", "4ms")
     host_root = simulation.get_mount_point("vancouver-1")
-    root = simulation.start_mount("container", "vancouver", ["--allow-untraceable-callers"], launcher=("unshare", "--fork", "--kill-child=TERM", "--pid"))
+    root = simulation.start_mount("container", "vancouver", ["--allow-untraceable-callers", "--on-unreachable=refuse"], launcher=("unshare", "--fork", "--kill-child=TERM", "--pid"))
     os.makedirs(main := f"{root}/own/main")
     run_git(main, "init", "--template=", "--initial-branch=main")
     run_git(main, "commit", "--allow-empty", "--message", "change")

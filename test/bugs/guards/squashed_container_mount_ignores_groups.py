@@ -30,7 +30,7 @@ def test_container_mount(simulation):
     mount_point = f"{simulation.directory}/container"
     os.mkdir(mount_point)
     namespace_flags = ["--mount"] if IS_CONTROL else ["--pid", "--mount-proc"]
-    process = subprocess.Popen(["unshare", "--fork", "--kill-child=TERM", *namespace_flags, simulation.program, "mount", "--allow-untraceable-callers",
+    process = subprocess.Popen(["unshare", "--fork", "--kill-child=TERM", *namespace_flags, simulation.program, "mount", "--allow-untraceable-callers", "--on-unreachable=refuse",
                                 "--cluster", cluster_path, "--cert", certificate_path, mount_point], stderr=subprocess.DEVNULL)
     try:
         root, deadline = f"/proc/{process.pid}/root{mount_point}", time.monotonic() + 20
