@@ -47,9 +47,11 @@ func TestRestoreOverwritesOnlyWhatDiffers(t *testing.T) {
 		os.Chmod(work+"/private", 0o600), unix.Setxattr(work+"/tagged", "user.tag", []byte("new"), 0), os.Chown(work+"/touched", os.Geteuid(), -1),
 		os.Remove(work+"/deep/link"), os.WriteFile(work+"/deep/link", []byte("separate"), 0o644),
 		os.RemoveAll(work+"/was directory"), os.Symlink("kept", work+"/was directory")))
-	requireRestored(t, cluster, work, []string{"deep/er/lost"}, snapshot, work)
-	requireRestored(t, cluster, work, []string{"edited", "disguised", "private", "tagged", "deep/link", "was directory"}, snapshot, work, "--overwrite")
-	requireRestored(t, cluster, work, nil, snapshot, work, "--overwrite")
+	requireCommandFailure(t, `"edited"`, "restore", snapshot, work)
+	requireRestored(t, cluster, work, []string{"deep/er/lost"}, snapshot, work, "--force")
+	requireCommandFailure(t, `"new"`, "restore", snapshot, work, "--overwrite")
+	requireRestored(t, cluster, work, []string{"edited", "disguised", "private", "tagged", "deep/link", "was directory"}, snapshot, work, "--overwrite", "--force")
+	requireRestored(t, cluster, work, nil, snapshot, work, "--overwrite", "--force")
 	for _, name := range files {
 		harness.RequireNoError(t, checkRecoveryFiles(cluster, "vancouver-1", "work/"+name))
 	}
@@ -61,7 +63,7 @@ func TestRestoreOverwritesOnlyWhatDiffers(t *testing.T) {
 	}
 
 	harness.RequireNoError(t, errors.Join(os.Remove(work+"/kept"), os.Mkdir(work+"/kept", 0o755), os.WriteFile(work+"/kept/saved", nil, 0o644)))
-	requireCommandFailure(t, "is a directory", "restore", snapshot, work, "--overwrite")
+	requireCommandFailure(t, "is a directory", "restore", snapshot, work, "--overwrite", "--force")
 	harness.RequireNoError(t, harness.CheckContent(work+"/kept/saved", nil))
 	cluster.RequireCleanAudit("vancouver-1")
 }

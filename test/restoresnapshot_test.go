@@ -29,7 +29,7 @@ func TestRestoreAddsOnlyMissingNames(t *testing.T) {
 	cluster.RunCommand("seal", getPath("work/sealed"))
 
 	for _, target := range []string{"work", "work", "absent"} {
-		cluster.RunCommand("restore", getPath("snapshot"), getPath(target))
+		cluster.RunCommand("restore", getPath("snapshot"), getPath(target), "--force")
 	}
 	harness.RequireNoError(t, errors.Join(checkRecoveryFiles(cluster, "london-1", "work/kept/large", "work/kept/small", "work/lost/large"),
 		harness.CheckContent(getPath("work/kept/link"), []byte("newer")), harness.CheckContent(getPath("absent/kept/link"), buildRecoveryContent("work/lost/large"))))

@@ -17,12 +17,10 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/sealedtree"
 )
 
-const stagedTreeName = "tree"
-
 func newRestoreCommand() *cobra.Command {
-	var overwrites bool
+	var overwrites, isForced bool
 	command := &cobra.Command{
-		Use:   "restore SNAPSHOT_PATH PATH [--overwrite]",
+		Use:   "restore SNAPSHOT_PATH PATH [--overwrite] [--force]",
 		Short: "Bring back files and directories from a snapshot",
 		Long: `Give the directory PATH each file and directory below SNAPSHOT_PATH whose name it lacks, and print those paths.
 SNAPSHOT_PATH is a snapshot, or any directory or file in one. If PATH is absent, it becomes a writable copy.
@@ -32,18 +30,25 @@ Without --overwrite nothing that exists is changed, except that a file which is 
 hard links back. With it, each file that differs from the snapshot is replaced too. An existing directory is never
 removed, and keeps its attributes.
 
+An old file can undo newer ones, as a database's journal does. So the restore of a directory refuses, and lists the
+paths, if that would keep a file which was created or changed after the snapshot. That of one file refuses only for
+newer names that extend its own, or that it extends, such as "notes.db-wal". It also refuses to put the files of a private
+directory into a more open one that has taken its name. Restoring to a path that is absent avoids all three.
+
 Each name appears with its whole content, owner and permissions, so an interrupted command can be repeated. It
-works in a directory ` + sealedtree.StagingPrefix + `* in or beside PATH, which you must delete if the command was killed.`,
+works in a directory ` + sealedtree.StagingPrefix + `* in or beside PATH, which remains if the command is killed.
+Repeat the command, and then delete that directory.`,
 		Example: `  roamfs restore /studio/backups/work-monday /studio/shows/alpha/work
   roamfs restore /studio/backups/work-monday/scene.usd /studio/shows/alpha/work/scene.usd --overwrite`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			ignoreBrokenPipes()
 			defer cancelOnHangup(command)()
-			return (&restoration{command: command, overwrites: overwrites}).restorePath(arguments[0], arguments[1])
+			return (&restoration{command: command, overwrites: overwrites, isForced: isForced}).restorePath(arguments[0], arguments[1])
 		},
 	}
 	command.Flags().BoolVar(&overwrites, "overwrite", false, "also replace the files that differ from the snapshot")
+	command.Flags().BoolVar(&isForced, "force", false, "restore beside newer files, and into more open directories")
 	return command
 }
 
@@ -51,6 +56,7 @@ works in a directory ` + sealedtree.StagingPrefix + `* in or beside PATH, which 
 type restoration struct {
 	command       *cobra.Command
 	overwrites    bool
+	isForced      bool
 	plan          *restorePlan
 	restoredCount int
 }
@@ -104,15 +110,30 @@ func (run *restoration) mergeDirectory(sourcePath, targetPath string) error {
 	}
 	defer target.Close()
 	ctx := run.command.Context()
-	if run.plan, err = planMerge(ctx, sourcePath, target, run.overwrites); err != nil || len(run.plan.paths) == 0 {
+	if run.plan, err = planMerge(ctx, sourcePath, target, run.overwrites); err != nil {
 		return err
 	}
-	return run.useStagedTree(sourcePath, target, true, func(staging *os.File) error {
-		if err := linkToSurvivors(ctx, staging, target, run.plan.isReplaced, run.command.ErrOrStderr()); err != nil {
-			return err
-		}
-		return run.moveStagedNames(staging, stagedTreeName, target, ".")
-	})
+	if err := run.plan.checkConflicts(run.overwrites); err != nil && !run.isForced {
+		return err
+	}
+	removeAbandonedStaging(ctx, target)
+	if len(run.plan.paths) > 0 {
+		err = run.useStagedTree(sourcePath, target, true, func(staging *os.File) error {
+			if err := linkToSurvivors(ctx, staging, target, run.plan.isReplaced, run.command.ErrOrStderr()); err != nil {
+				return err
+			}
+			return run.moveStagedNames(staging, stagedTreeName, target, ".")
+		})
+	}
+	if err != nil {
+		return err
+	}
+	if err := restoreRebuiltDirectories(sourcePath, target, run.plan.rebuiltPaths); errors.Is(err, os.ErrPermission) {
+		fmt.Fprintf(run.command.ErrOrStderr(), "Root must repeat the command to %v.\n", err)
+	} else if err != nil {
+		return err
+	}
+	return nil
 }
 
 // restoreName restores a file, or a directory whose targetPath is absent.
@@ -123,6 +144,7 @@ func (run *restoration) restoreName(sourcePath string, source os.FileInfo, targe
 		return err
 	}
 	defer parent.Close()
+	removeAbandonedStaging(run.command.Context(), parent)
 	if source.IsDir() {
 		run.plan = &restorePlan{paths: []string{""}}
 		return run.useStagedTree(sourcePath, parent, false, func(staging *os.File) error {
@@ -130,8 +152,14 @@ func (run *restoration) restoreName(sourcePath string, source os.FileInfo, targe
 		})
 	}
 	sourceParentPath, sourceName := filepath.Split(sourcePath)
-	if run.plan, err = planFile(run.command.Context(), sourceParentPath+".", sourceName, parent, targetName, run.overwrites); err != nil || len(run.plan.paths) == 0 {
+	if run.plan, err = planFile(run.command.Context(), sourceParentPath+".", sourceName, parent, targetName, run.overwrites); err != nil {
 		return err
+	}
+	if err := run.plan.checkConflicts(run.overwrites); err != nil && !run.isForced {
+		return err
+	}
+	if len(run.plan.paths) == 0 {
+		return nil
 	}
 	return run.useStagedTree(sourceParentPath+".", parent, false, func(staging *os.File) error {
 		tree, err := openDirectoryAt(staging, stagedTreeName)
@@ -166,6 +194,11 @@ func (run *restoration) useStagedTree(sourcePath string, parent *os.File, isMerg
 	if err := unix.Fsetxattr(int(staging.Fd()), sealedtree.StagingXattr, nil, 0); err != nil {
 		return &os.PathError{Op: "setxattr", Path: stagingPath, Err: err}
 	}
+	lock, err := lockStaging(staging, unix.O_CREAT|unix.O_EXCL, 0)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	seal := control.SealParameters{StagedPaths: run.plan.encodePaths()}
 	if seal.Snapshot, err = control.FindNewPath(ctx, treePath); err != nil {
 		return err
@@ -178,23 +211,6 @@ func (run *restoration) useStagedTree(sourcePath string, parent *os.File, isMerg
 		return err
 	}
 	return use(staging)
-}
-
-// removeStaging removes treePath, which may be absent or still sealed, and its parent.
-func removeStaging(ctx context.Context, treePath string) error {
-	_, _ = control.Unseal.Invoke(ctx, treePath, control.UnsealParameters{Remove: true}, nil) // RemoveAll reports a tree that stays sealed.
-	err := os.RemoveAll(filepath.Dir(treePath))
-	if !errors.Is(err, os.ErrPermission) || os.Geteuid() == 0 {
-		return err
-	}
-	// The owner can empty a read-only directory only after a chmod. RemoveAll reports one that has failed.
-	_ = filepath.WalkDir(treePath, func(path string, entry os.DirEntry, err error) error {
-		if err == nil && entry.IsDir() {
-			_ = os.Chmod(path, 0o700)
-		}
-		return nil
-	})
-	return os.RemoveAll(filepath.Dir(treePath))
 }
 
 func openDirectoryAt(parent *os.File, name string) (*os.File, error) {

@@ -33,6 +33,12 @@ type restorePlan struct {
 	isReplaced map[string]bool
 	// blockedPaths has the names of the target that are to be overwritten, and cannot be.
 	blockedPaths []string
+	// newerPaths has the names that would remain in the target, and are not as in the source.
+	newerPaths []string
+	// exposingPaths has the directories of the target that admit more users than those of the source.
+	exposingPaths []string
+	// rebuiltPaths has the directories of the target that a repair has rebuilt since the snapshot.
+	rebuiltPaths []string
 }
 
 func (plan *restorePlan) encodePaths() (encoded [][]byte) {
@@ -97,7 +103,10 @@ func planFile(ctx context.Context, sourceDirectoryPath, sourceName string, targe
 	}
 	defer source.Close()
 	planner := newRestorePlanner(ctx, overwrites)
-	_, err = planner.compareFiles(planner.newSourceDirectory(source), sourceName, target, targetName, sourceName)
+	isPlanned, err := planner.compareFiles(planner.newSourceDirectory(source), sourceName, target, targetName, sourceName)
+	if (isPlanned || overwrites) && err == nil {
+		err = planner.findFileConflicts(source, sourceName, target, targetName)
+	}
 	return &planner.plan, err
 }
 
@@ -118,9 +127,9 @@ func (planner *restorePlanner) compareDirectories(source, target *os.File, path 
 	}
 	// One listing answers for all names, where each lookup could take a round trip.
 	isDirectoryByName := map[string]bool{}
+	var existing []os.DirEntry
 	if target != nil {
-		existing, err := target.ReadDir(-1)
-		if err != nil {
+		if existing, err = target.ReadDir(-1); err != nil {
 			return err
 		}
 		for _, entry := range existing {
@@ -152,7 +161,13 @@ func (planner *restorePlanner) compareDirectories(source, target *os.File, path 
 			return err
 		}
 	}
-	return nil
+	if target == nil {
+		return nil
+	}
+	if isRebuilt(target) && !isRebuilt(source) {
+		planner.appendPath(&planner.plan.rebuiltPaths, path)
+	}
+	return planner.findDirectoryConflicts(files, target, existing, path)
 }
 
 // startSubdirectory compares the subdirectory name on another thread, or on this one if all are busy.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/sealedtree"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -33,6 +34,8 @@ func (cluster treeCluster) Sleep(duration time.Duration) error {
 
 func (cluster treeCluster) GetSite() uint32               { return cluster.site.number }
 func (cluster treeCluster) ReportProgress(uint64, uint64) {}
+
+func (treeCluster) IsFormatActive(version format.Version) bool { return version <= format.Latest }
 
 func (cluster treeCluster) ListSites() (sites []uint32) {
 	for _, site := range slices.Concat(cluster.sim.sites, cluster.sim.lostSites) {

@@ -20,7 +20,7 @@ import (
 const (
 	Seal   Method[SealParameters, struct{}]   = "seal"
 	Unseal Method[UnsealParameters, struct{}] = "unseal"
-	// ListSources returns the inode number of the source of each entry of a snapshot's directory, by that of the entry.
+	// ListSources returns the inode number of the source of a snapshot's directory and of each of its entries, by their inode numbers.
 	ListSources Method[struct{}, map[uint64]uint64] = "list-sources"
 	// canonicalize resolves the second path of a command, which may leave and enter mounts.
 	canonicalize Method[struct{}, CanonicalPath] = "canonicalize"
@@ -197,7 +197,11 @@ func (methods *placement) unsealTree(ctx context.Context, call *Call, parameters
 			return none, fmt.Errorf("is_staged needs a tree in a subdirectory, and excludes remove: %w", syscall.EINVAL)
 		}
 		target := volume.RestoreTarget{Directory: steps[len(steps)-3].inode.ID, IsMerged: parameters.IsMerged, Overwrites: parameters.Overwrites}
-		return none, methods.volume.UnsealForRestore(ctx, call.Caller, name, target, call.ReportProgress)
+		err = methods.volume.UnsealForRestore(ctx, call.Caller, name, target, call.ReportProgress)
+		if err != nil && ctx.Err() != nil { // The command may have been killed, and rm cannot delete a sealed tree.
+			_ = methods.volume.Unseal(context.WithoutCancel(ctx), call.Caller, name, true, nil)
+		}
+		return none, err
 	}
 	return none, methods.volume.Unseal(ctx, call.Caller, name, parameters.Remove, call.ReportProgress)
 }

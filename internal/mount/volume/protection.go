@@ -18,7 +18,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// scheduledSnapshotTimeout is longer than defaultSealTimeout, because a snapshot freezes nothing and nobody waits for it.
+// scheduledSnapshotTimeout bounds the time for which a snapshot keeps its slot.
 const scheduledSnapshotTimeout = 30 * time.Minute
 
 // ProtectRequest describes a policy.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/sealedtree"
@@ -36,10 +37,18 @@ type SealRequest struct {
 	CopySites   []uint32
 	// Wait returns only when each copy is durable and its path pinned.
 	Wait bool
-	// Timeout does not include that wait. 0 means defaultSealTimeout.
+	// Timeout does not include that wait. 0 means defaultSealTimeout, or none for a snapshot, which freezes nothing.
 	Timeout time.Duration
 	// Report is Subtree.Report.
 	Report func(Progress)
+}
+
+// getTimeout returns 0 for none.
+func (request SealRequest) getTimeout() time.Duration {
+	if request.IsSnapshot {
+		return request.Timeout
+	}
+	return cmp.Or(request.Timeout, defaultSealTimeout)
 }
 
 // Seal makes an immutable tree with the content of request.Source, or adds copies to one. caller needs read
@@ -76,7 +85,7 @@ func (volume *Volume) Seal(ctx context.Context, caller *pb.Credentials, request 
 				volume.returnToBytes(ctx, source.ID)
 			}
 			options.Caller = claimant
-			root, err = cluster.sealWithTimeout(options, cmp.Or(request.Timeout, defaultSealTimeout))
+			root, err = cluster.sealWithTimeout(options, request.getTimeout())
 			return err
 		})
 	}
@@ -171,6 +180,10 @@ func (cluster *treeCluster) ListSites() []uint32 {
 	return slices.Sorted(slices.Values(cluster.volume.config.Connection.GetConfig().GetSiteNumbers()))
 }
 
+func (cluster *treeCluster) IsFormatActive(version format.Version) bool {
+	return cluster.volume.config.Connection.IsFormatActive(version)
+}
+
 func (cluster *treeCluster) Call(message *pb.Message) (*pb.Reply, error) {
 	return cluster.volume.session.Call(cluster.ctx, message)
 }
@@ -241,6 +254,9 @@ func (cluster *treeCluster) updateProgress(update func(*Progress)) {
 }
 
 func (cluster *treeCluster) sealWithTimeout(options sealedtree.SealOptions, timeout time.Duration) (root uint64, err error) {
+	if timeout == 0 {
+		return sealedtree.Seal(cluster, options)
+	}
 	ctx, cancel := context.WithTimeout(cluster.ctx, timeout)
 	defer cancel()
 	limited := &treeCluster{volume: cluster.volume, ctx: ctx, report: cluster.report}

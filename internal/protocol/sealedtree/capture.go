@@ -3,6 +3,7 @@ package sealedtree
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -18,7 +19,11 @@ const (
 	maxUnpausedRounds = 2
 	// firstPause is three round trips of 200 ms, and leaves a save that waits for it under a second.
 	firstPause = 600 * time.Millisecond
+	// maxPauseCount ends the capture of a tree that no pause makes quiet, after 5 minutes or more.
+	maxPauseCount = 44
 )
+
+var errKeepsChanging = fmt.Errorf("the tree changes faster than it can be read, even while its changes are paused: %w", syscall.ETIMEDOUT)
 
 // capture reads a tree that others keep changing, until it has the saved state of one instant.
 //
@@ -72,7 +77,10 @@ func captureTree(cluster Cluster, caller *pb.Credentials, draft, source uint64, 
 	}
 	reader.addChildLocked(source)
 	err := reader.readUnread()
-	for pause := firstPause; err == nil; pause = min(2*pause, fragment.MaxSnapshotPause) {
+	for pause, pauseCount := firstPause, 0; err == nil; pause, pauseCount = min(2*pause, fragment.MaxSnapshotPause), pauseCount+1 {
+		if pauseCount == maxPauseCount {
+			return nil, errKeepsChanging
+		}
 		for range maxUnpausedRounds {
 			if err := reader.runRound(); err != nil || !reader.hasChanged {
 				return reader.fragments, err

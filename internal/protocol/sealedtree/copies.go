@@ -94,8 +94,7 @@ func startCopies(cluster Cluster, extents []*pb.Extent, root uint64, siteMask ui
 	}
 	var batches []*pb.AddReferences
 	for _, site := range sites {
-		foreign := slices.DeleteFunc(slices.Clone(extents), func(extent *pb.Extent) bool { return extent.Site == site })
-		batches = append(batches, batchReferences(foreign, root, site)...)
+		batches = append(batches, batchReferences(listForeignExtents(extents, site), root, site)...)
 	}
 	return addReferences(cluster, batches)
 }

@@ -17,6 +17,7 @@ package sealedtree
 import (
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -25,6 +26,8 @@ type Cluster interface {
 	GetSite() uint32
 	// ListSites returns the sites that have not been removed, in ascending order.
 	ListSites() []uint32
+	// IsFormatActive reports whether the mount may write version.
+	IsFormatActive(version format.Version) bool
 	// Call returns the successful reply to a request about message.Fragment. A deleted fragment gives ESTALE.
 	Call(message *pb.Message) (*pb.Reply, error)
 	// Mutate applies mutation at most once. It keeps no lease, so the mount's caches are recalled like any others.

@@ -104,6 +104,10 @@ func addReferences(cluster Cluster, batches []*pb.AddReferences) error {
 
 // sendReferences sends batch to the shard of the fragment id.
 func sendReferences(cluster Cluster, id uint64, batch *pb.AddReferences) error {
-	_, err := callTree(cluster, id, pb.Class_CLASS_DEMAND, &pb.TreeRequest{Kind: &pb.TreeRequest_AddReferences{AddReferences: batch}})
+	_, err := callReferences(cluster, id, batch)
 	return err
+}
+
+func callReferences(cluster Cluster, id uint64, batch *pb.AddReferences) (*pb.Reply, error) {
+	return callTree(cluster, id, pb.Class_CLASS_DEMAND, &pb.TreeRequest{Kind: &pb.TreeRequest_AddReferences{AddReferences: batch}})
 }

@@ -116,6 +116,7 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 		return nil, err
 	}
 	batches := batchReferences(extents, build.draft, 0)
+	var origins []*pb.Extent
 	for _, batch := range batches {
 		for _, reference := range batch.References {
 			site := build.extentOrigins[fragment.GetExtentID(reference.Extent)]
@@ -126,6 +127,12 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 				reference.Extent = reference.Extent.CloneVT()
 				reference.Extent.Site = site
 			}
+			origins = append(origins, reference.Extent)
+		}
+	}
+	if build.options.isStaged() {
+		if err := checkSpace(build.cluster, origins, build.draft, fragment.GetHome(build.draft)); err != nil {
+			return nil, err
 		}
 	}
 	if err := addReferences(build.cluster, batches); err != nil {

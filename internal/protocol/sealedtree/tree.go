@@ -129,15 +129,15 @@ func (tree *Tree) GetNode(id uint64) (*Node, error) {
 	return node, nil
 }
 
-// ListSources returns the ID of the source of each entry of directory, by the entry's ID. That is 0 unless the tree is a
+// ListSources returns the ID of the source of directory and of each of its entries, by their IDs. That is 0 unless the tree is a
 // snapshot of format version 4 or later.
 func (tree *Tree) ListSources(directory uint64) (map[uint64]uint64, error) {
 	parent, err := tree.GetNode(directory)
 	if err != nil {
 		return nil, err
 	}
-	sources := make(map[uint64]uint64, len(parent.Entries))
-	for _, entry := range parent.Entries {
+	sources := make(map[uint64]uint64, len(parent.Entries)+1)
+	for _, entry := range append(slices.Clip(parent.Entries), &pb.Entry{Child: directory}) {
 		child, err := tree.decodeNode(entry.Child)
 		if err != nil {
 			return nil, err

@@ -132,3 +132,20 @@ func (copies *copyManager) completeCopies() {
 		copies.scheduler.Sleep(copyRetryInterval)
 	})
 }
+
+// countMissingBytes sums the extents of references that this site keeps neither for a holder nor for the file that has claimed them.
+func (copies *copyManager) countMissingBytes(references []*pb.Reference) (byteCount uint64) {
+	isRead, isStored := map[uint64]bool{}, map[fragment.ExtentID]bool{}
+	for _, reference := range references {
+		if file := reference.Extent.ClaimFile; !isRead[file] {
+			isRead[file] = true
+			for _, slice := range copies.view.GetInode(file).GetSlices() {
+				isStored[fragment.GetExtentID(slice.Extent)] = slice.Extent.Site == copies.config.Site
+			}
+		}
+		if !isStored[fragment.GetExtentID(reference.Extent)] && !copies.view.HasSettledReference(reference.Extent) {
+			byteCount += uint64(reference.Extent.Length)
+		}
+	}
+	return byteCount
+}

@@ -39,6 +39,10 @@ func (copies *copyManager) serveAddReferences(request *pb.Message, add *pb.AddRe
 		return copies.rpc.callShard(copies.getPeerAddress(add.Site), makeTreeMessage(0, request.GetTreeRequest()))
 	case add.GetSite() != copies.config.Site:
 		return makeErrno(syscall.EINVAL)
+	case add.RequiredBytes > 0:
+		return replyOrSuccess(copies.peers.checkSpace(add.Site, add.RequiredBytes))
+	case add.IsQuery:
+		return &pb.Reply{Tree: &pb.TreeReply{PendingBytes: copies.countMissingBytes(references)}}
 	}
 	if copies.stager.changeReferences(&pb.ChangeReferences{Added: references, IsPending: add.IsDeferred}); add.IsDeferred {
 		for _, reference := range references { // A repeated command does not wait for the delay after a failure.

@@ -55,6 +55,16 @@ func (view View) ListExtentReferences(extent *pb.Extent) (references []*pb.Refer
 	return references
 }
 
+// HasSettledReference reports whether any holder has a reference to extent that is not pending.
+func (view View) HasSettledReference(extent *pb.Extent) (isFound bool) {
+	view.rows.Scan(makeKey(tableExtentHolder, extent.GetMount(), extent.GetSequence()), nil, func(key, _ []byte) bool {
+		_, isPending := view.rows.Get(makeReferenceKey(tablePendingReference, &pb.Reference{Extent: extent, Holder: getKeyNumber(key, 2)}))
+		isFound = !isPending
+		return isPending
+	})
+	return isFound
+}
+
 // ListHeldReferences returns up to limit references of holder after the one in after, which may be nil.
 func (view View) ListHeldReferences(holder uint64, after *pb.Reference, limit int) []*pb.Reference {
 	return view.listReferencesOf(tableReference, holder, after, limit)

@@ -752,7 +752,7 @@ type AddReferences struct {
 	IsDeferred bool `protobuf:"varint,3,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	// is_query stores nothing, from format version 5. TreeReply.pending_bytes sums the extents that site keeps for no holder.
 	IsQuery bool `protobuf:"varint,240,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
-	// required_bytes fails the request with ENOSPC if site cannot receive that many.
+	// required_bytes, if not 0, stores nothing either. The request fails with ENOSPC if site cannot receive that many.
 	RequiredBytes uint64 `protobuf:"varint,241,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

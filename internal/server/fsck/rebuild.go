@@ -139,7 +139,21 @@ func (repair *namespaceRepair) buildInode(id uint64, pin *pb.Inode) *pb.Inode {
 	case id == fragment.RootID:
 		inode.Mode = syscall.S_IFDIR | 0o755
 	}
+	markAsRebuilt(inode)
 	return inode
+}
+
+// markAsRebuilt adds fragment.RebuiltXattr to directory, unless its extended attributes lack the space.
+func markAsRebuilt(directory *pb.Inode) {
+	byteCount := len(fragment.RebuiltXattr)
+	for _, xattr := range directory.Xattrs {
+		byteCount += len(xattr.Name) + len(xattr.Value)
+	}
+	mark := &pb.Xattr{Name: []byte(fragment.RebuiltXattr)}
+	index, isMarked := slices.BinarySearchFunc(directory.Xattrs, mark, func(a, b *pb.Xattr) int { return bytes.Compare(a.Name, b.Name) })
+	if !isMarked && byteCount <= fragment.MaxXattrBytes {
+		directory.Xattrs = slices.Insert(slices.Clone(directory.Xattrs), index, mark)
+	}
 }
 
 // chooseOwner returns the same site in each run, so that concurrent repairs cannot make two owners. It is the home
