@@ -92,6 +92,21 @@ func TestUntraceableCallersWaitForAHealByDefault(t *testing.T) {
 	}
 }
 
+func TestUntraceableJournalIsRefusedWhileAFormerMountIsInUse(t *testing.T) {
+	fixture := newRootMountFixture(t)
+	fixture.startProcess()
+	database := openTestFile(t, fixture.getPath("shots.db"), os.O_RDWR|os.O_CREATE)
+	fixture.stopProcess(syscall.SIGTERM)
+	launcher := exec.Command("unshare", slices.Concat([]string{"--pid", "--fork", "--kill-child"}, fixture.getMountArguments(), []string{"--allow-untraceable-callers"})...)
+	harness.RequireNoError(t, launcher.Start())
+	t.Cleanup(func() { _, _ = launcher.Process.Kill(), launcher.Wait() })
+	harness.WaitUntil(t, "the new mount answers", func() error { return os.WriteFile(fixture.getPath("scene"), nil, 0o644) })
+	createJournal := func() error { return os.WriteFile(fixture.getPath("shots.db-journal"), nil, 0o644) }
+	expectErrno(t, "the creation of a journal", createJournal(), syscall.EIO)
+	_ = database.Close() // Its mount is dead.
+	harness.WaitUntil(t, "a journal needs no lock", createJournal)
+}
+
 func TestOpenIsRefusedOnceTheMountHasLostItsRoot(t *testing.T) {
 	first, second := startTwoMounts(t)
 	harness.RequireNoError(t, os.WriteFile(first.getPath("scene"), nil, 0o644))

@@ -26,3 +26,14 @@ The other mount must now be detached for the caller: absent from its `mountinfo`
 
 That test alone had caused a second false error, for super-journals. After `chroot`, `mountinfo` omits the mount that contains the new root, so a job's local journals on a tmpfs counted as those of a detached mount.
 The mount of `/proc/PID/root` now counts as attached. A descriptor from before an `unshare` would still look detached, so the database must also be proved to be ours: its inode number has to be a file of this file system with that name.
+
+## Untraceable callers
+
+A mount that replaces a dead one records that one's directory in `/sys/class/bdi`, which exists until nothing refers to the dead mount. Until then, an untraceable caller needs a lock on the database
+to write or remove its journal. The inode number of that directory tells it from a later mount's with the same device number.
+
+**Cost.** One `stat` for each such call without a lock. In that interval, `nolock=1` and a `cp` of a journal give those callers `EIO`. The interval has no end while a bind mount of the dead mount remains, or before Linux 6.5, where it stays below the new one.
+
+**What remains.** The record is in memory, and only for the mount that was replaced: a second restart, a takeover and `umount -l` lose it. A file in `/run` would cover those, except in a container that restarts. It was not built.
+
+**Tests.** `TestUntraceableJournalIsRefusedWhileAFormerMountIsInUse`, and the script with `--untraceable`, which now passes.

@@ -60,6 +60,8 @@ type Device struct {
 	mountPoint string
 	// isReplacement states that mountPoint had a dead mount.
 	isReplacement bool
+	// former is the connection of that dead mount, or nil.
+	former *formerConnection
 	// hasHiddenRoot states that mountPoint shows a child of the kernel's root (hiddenroot.go).
 	hasHiddenRoot bool
 	// major and minor are the device number of the mount.
@@ -101,6 +103,10 @@ func Mount(mountPoint string, options Options) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
+	var former *formerConnection
+	if hasDeadMount {
+		former = findConnection(mountPoint)
+	}
 	restorePageLimit := raisePageLimit(pageLimitPath)
 	descriptor, hiddenMount, err := createConnection(mountPoint, hasDeadMount, options, flags)
 	pageLimit := readPageLimit(pageLimitPath)
@@ -109,7 +115,7 @@ func Mount(mountPoint string, options Options) (*Device, error) {
 		return nil, err
 	}
 	// descriptor is still blocking, so NewFile keeps it out of the runtime's epoll set.
-	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint, isReplacement: hasDeadMount, pageLimit: pageLimit}
+	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint, isReplacement: hasDeadMount, former: former, pageLimit: pageLimit}
 	if hiddenMount == noMount {
 		if err := device.initializeConnection(options); err != nil {
 			return nil, errors.Join(err, device.CancelMount())

@@ -12,7 +12,7 @@ const maxDirtyBytes = 256 << 20
 // limitDirtyBytes lowers the kernel's default, 1% of its limit for all file systems, to maxDirtyBytes.
 // Without root, or before Linux 6.2, the default stays.
 func (device *Device) limitDirtyBytes() {
-	path := fmt.Sprintf("/sys/class/bdi/%d:%d/max_bytes", device.major, device.minor)
+	path := getBackingDevicePath(device.major, device.minor) + "/max_bytes"
 	content, _ := os.ReadFile(path) // An empty content fails the scan.
 	var defaultBytes uint64
 	_, err := fmt.Sscan(string(content), &defaultBytes)

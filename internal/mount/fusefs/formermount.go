@@ -45,9 +45,12 @@ func (fs *fileSystem) checkFormerMount(request request) error {
 	return nil
 }
 
-// hasFormerConnection reports whether thread has the database of journal open for writing in a detached mount of this file
+// hasFormerConnection reports whether thread may have the database of journal open for writing in a detached mount of this file
 // system. For a super-journal, each database with an open journal counts. It sends no request to that mount, which may be paused.
 func (fs *fileSystem) hasFormerConnection(thread procfs.Thread, journal kernelcache.Name) bool {
+	if thread == 0 { // Its descriptors are unknown.
+		return fs.device.IsFormerMountInUse()
+	}
 	names := map[uint32]string{}
 	for descriptor, path := range thread.IterateDescriptors {
 		names[descriptor] = filepath.Base(strings.TrimSuffix(path, " (deleted)"))
