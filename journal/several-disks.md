@@ -23,7 +23,7 @@ Cursors and catch-ups stay valid. Nothing but segments and a label is on a disk,
 - **An old disk** needs nothing new: segments only grow, so the check of their lengths (bug 771) finds what it lacks.
 - **Disk numbers are random**, and part of each file name. A put or a hole can then not reach another disk that is at the same path by now.
 - **The probe compares the label's inode.** On paper the label's content was enough. But an older copy from the same run has the same content, and the lanes would go on writing to the files of the removed disk.
-- **An empty mount point** looks like a new disk, and would fill the system disk. The index remembers whether the last disk at a path was on the root file system.
+- **An empty mount point** looks like a new disk, and would fill the system disk. The index remembers how far below a mount point the last disk at each path was ([803](bugs/803-empty-mount-point.md)).
 - **The site cache stays beside the index**, because it has a Pebble database. It is therefore limited by the SSD.
 - Not detected: a snapshot of the metadata alone from the disks' last run. Records that were freed after it count as durable until a read or the scrub reaches them.
 

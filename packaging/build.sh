@@ -23,6 +23,7 @@ ln -s /usr/bin/roamfs "$root/sbin/mount.fuse.roamfs"
 install -D -m 644 -t "$root/usr/lib/systemd/system" packaging/systemd/*
 install -D -m 644 packaging/roamfs.sysusers.conf "$root/usr/lib/sysusers.d/roamfs.conf"
 install -D -m 644 packaging/roamfs.modules.conf "$root/usr/lib/modules-load.d/roamfs.conf"
+install -D -t "$root/usr/share/roamfs" packaging/wait-for-disks.sh
 install -D -t "$root/usr/share/roamfs/samba" packaging/samba/install.sh
 install -m 644 -t "$root/usr/share/roamfs/samba" packaging/samba/*.[ch]
 cp -r README.md docs packaging/roamfs.sysctl.conf "$root/usr/share/doc/roamfs"

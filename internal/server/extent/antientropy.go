@@ -24,6 +24,8 @@ const (
 	indexCallTimeout = 10 * time.Second
 )
 
+var errUnreadDisks = errors.New("a disk that is offline or has not been read yet may have the last replica of an extent")
+
 // pollSiblings starts to copy the extents that other members of this node's groups have logged since the last poll.
 // No sibling waits for another. Without new entries it costs one request per sibling and no disk write.
 // It leaves a group to a running CatchUp, whose paced copies would delay the other groups of that sibling.
@@ -58,11 +60,13 @@ type siblingPoll struct {
 }
 
 // pollSibling includes the recent entries once after a learner has been added, so that copyGroup can do without the sibling.
+// It does the same for mayLackLogEntries.
 func (service *Service) pollSibling(ctx context.Context, node uint32, groups []uint32) (err error) {
 	for groups := range slices.Chunk(groups, maxCursorCount) {
 		includeRecent := slices.ContainsFunc(groups, func(group uint32) bool {
 			log, set := siblingLog{group, node}, service.config.Shards.GetReplicas(group)
-			return slices.Contains(set.Voters, node) && service.lag.getCopiedVersion(log) < set.LearnerVersion
+			isNeededForReplay := service.store.HasUnreplayedDisks() && !service.lag.hasCopied(log)
+			return slices.Contains(set.Voters, node) && (service.lag.getCopiedVersion(log) < set.LearnerVersion || isNeededForReplay)
 		})
 		err = errors.Join(err, service.copyLogs(ctx, node, groups, includeRecent, func(*pb.ExtentLogPage) error { return nil }))
 	}
@@ -72,11 +76,15 @@ func (service *Service) pollSibling(ctx context.Context, node uint32, groups []u
 // CatchUp returns nil once this node, a learner or a voter that lost its disk, has every extent that
 // was durable in group when the voters learnt of it. It retries until then, or until ctx ends.
 // An extent that is damaged on all reachable voters does not block it, and stays queued for repair.
+// One that only an offline or unread disk of a voter may have does, until that disk has returned or has been replaced.
 func (service *Service) CatchUp(ctx context.Context, group uint32) error {
 	return service.runUnlessClosed(ctx, func(ctx context.Context) error {
 		defer service.rebuilds.beginGroup(group)()
 		for {
 			err := service.copyGroup(ctx, group)
+			if err == nil {
+				err = service.restoreQueuedReplicas(ctx, group)
+			}
 			if err == nil {
 				return nil
 			}
@@ -111,20 +119,26 @@ func (service *Service) copyGroup(ctx context.Context, group uint32) error {
 		return fmt.Errorf("node %d is no replica in site map version %d", service.config.Node, set.Version)
 	}
 	var failures, uncopiedFailures []error
+	if service.mayLackLogEntries(group) {
+		failures = append(failures, errUnreadDisks)
+	}
 	isCovered, newestVersion := map[uint32]bool{}, set.Version
 	for _, node := range set.Voters {
 		if node == service.config.Node {
 			continue
 		}
-		isCaughtUp, copiedVersions := true, map[uint32]uint64(nil)
+		isCaughtUp, hasUnreadDisks, copiedVersions := true, false, map[uint32]uint64(nil)
 		err := service.copyLogs(ctx, node, []uint32{group}, true, func(page *pb.ExtentLogPage) error {
 			if page.MapVersion < set.Version {
 				return fmt.Errorf("node %d has site map version %d, not yet %d", node, page.MapVersion, set.Version)
 			}
 			isCaughtUp, newestVersion = isCaughtUp && page.IsCaughtUp, max(newestVersion, page.MapVersion)
-			copiedVersions = page.CopiedVersions
+			hasUnreadDisks, copiedVersions = page.HasUnreadDisks, page.CopiedVersions
 			return nil
 		})
+		if err == nil && hasUnreadDisks {
+			err = fmt.Errorf("node %d: %w", node, errUnreadDisks)
+		}
 		switch {
 		case err != nil && slices.Contains(set.UncopiedVoters, node):
 			uncopiedFailures = append(uncopiedFailures, err)
@@ -148,6 +162,21 @@ func (service *Service) copyGroup(ctx context.Context, group uint32) error {
 		failures = append(failures, uncopiedFailures...)
 	}
 	return errors.Join(failures...)
+}
+
+// mayLackLogEntries reports whether this node is a voter of group whose disks may have acknowledged replicas that its log lacks.
+// It has lost its index and has not read all of its disks, or it has started without a disk and has not yet copied the complete
+// logs of the other voters, one of which has each such replica too.
+func (service *Service) mayLackLogEntries(group uint32) bool {
+	if !service.store.HasUnreadDisks() {
+		return false
+	}
+	voters := service.config.Shards.GetReplicas(group).Voters
+	isUncopied := func(node uint32) bool {
+		return node != service.config.Node && !service.lag.hasCopied(siblingLog{group, node})
+	}
+	return slices.Contains(voters, service.config.Node) &&
+		(!service.config.IsCaughtUp(group) || service.store.HasUnreplayedDisks() && slices.ContainsFunc(voters, isUncopied))
 }
 
 // copyLogs copies the logs of groups at node to their ends.
@@ -242,11 +271,12 @@ func (service *Service) handleListLogs(list *pb.ExtentListLogs) (extentrpc.Respo
 			}
 		}
 		isCaughtUp := list.IncludeRecent && service.isCaughtUpVoter(cursor.Group)
+		hasUnreadDisks := list.IncludeRecent && service.mayLackLogEntries(cursor.Group)
 		page, err := service.store.ListLog(cursor, minAge)
 		if err != nil {
 			return extentrpc.Response{}, err
 		}
-		page.MapVersion, page.IsCaughtUp, page.CopiedVersions = set.Version, isCaughtUp, copiedVersions
+		page.MapVersion, page.IsCaughtUp, page.HasUnreadDisks, page.CopiedVersions = set.Version, isCaughtUp, hasUnreadDisks, copiedVersions
 		result.Pages = append(result.Pages, page)
 	}
 	return extentrpc.Response{ExtentResponse: result}, nil

@@ -249,13 +249,13 @@ func respondWithBlocks(read *pb.ExtentRead, fill func(block.Run) error) (extentr
 // readReplica fills run from this node's durable or demoted replica.
 func (service *Service) readReplica(extent *pb.Extent, run block.Run) error {
 	defer service.config.ReadMeter.StartRead()()
-	return service.countReplicaRead(run, service.store.Read(extent, run))
+	return service.countReplicaRead(extent, run, service.store.Read(extent, run))
 }
 
 // useReplica is readReplica for a reader at this site.
 func (service *Service) useReplica(extent *pb.Extent, run block.Run) error {
 	defer service.config.ReadMeter.StartRead()()
-	return service.countReplicaRead(run, service.store.Use(extent, run))
+	return service.countReplicaRead(extent, run, service.store.Use(extent, run))
 }
 
 // readCache fills run from this node's cache, and reports whether that has all its blocks.
@@ -264,8 +264,11 @@ func (service *Service) readCache(extent *pb.Extent, run block.Run) bool {
 	return service.cache.Read(extent, run)
 }
 
-// countReplicaRead returns err, the result of reading run from the store.
-func (service *Service) countReplicaRead(run block.Run, err error) error {
+// countReplicaRead returns err, the result of reading run from the store. A replica whose disk may return is unavailable, not corrupt.
+func (service *Service) countReplicaRead(extent *pb.Extent, run block.Run, err error) error {
+	if errors.Is(err, store.ErrDiskOffline) && service.store.HasUnreadDisks() {
+		return extentrpc.NewDiskOfflineError(fmt.Sprintf("the replica of extent %v on node %d is on an offline disk", block.GetID(extent), service.config.Node))
+	}
 	if err == nil {
 		service.counters.readBytes.Add(int64(len(run.Data)))
 	} else if errors.Is(err, extentrpc.ErrCorrupt) {

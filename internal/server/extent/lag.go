@@ -42,6 +42,14 @@ func (lag *lagTracker) recordCopy(log siblingLog, page *pb.ExtentLogPage) {
 	}
 }
 
+// hasCopied reports whether this process has copied log to its end while that node was caught up.
+func (lag *lagTracker) hasCopied(log siblingLog) bool {
+	lag.mutex.Lock()
+	defer lag.mutex.Unlock()
+	_, isCopied := lag.copiedVersions[log]
+	return isCopied
+}
+
 func (lag *lagTracker) getCopiedVersion(log siblingLog) uint64 {
 	lag.mutex.Lock()
 	defer lag.mutex.Unlock()

@@ -40,19 +40,14 @@ func (service *Service) restoreMissingReplicas(ctx context.Context, group uint32
 		return err
 	}
 	// A sibling lists an extent until its own audit, so copying without a verdict would undo this node's.
-	var needed []*pb.ExtentClaim
-	for index, verdict := range service.getVerdicts(ctx, missing) {
-		if !store.IsRelease(verdict) {
-			needed = append(needed, missing[index])
-		}
-	}
+	needed := service.selectNeededClaims(ctx, missing)
 	isTouched, err := service.store.Touch(needed)
 	if err != nil {
 		return err
 	}
 	copyClaim := func(ctx context.Context, claim *pb.ExtentClaim) error {
-		err := service.restoreReplica(claim, func(run block.Run) error { return service.readFromSiblings(ctx, claim.Extent, run) })
-		if isWithoutGoodCopy(err) || hasCorruptCause(err) {
+		err := service.restoreFromSiblings(ctx, claim)
+		if isWithoutGoodCopy(err) || hasCorruptCause(err) || extentrpc.IsDiskOffline(err) {
 			return errors.Join(service.store.QueueRepair(claim), service.store.SyncIndex())
 		}
 		return err
@@ -62,6 +57,33 @@ func (service *Service) restoreMissingReplicas(ctx context.Context, group uint32
 	}
 	// A voter that has only missed some puts is not paced, or it could stay behind the writers for good.
 	return visitClaimsWithBudget(ctx, service.repairBytes, selectClaims(needed, isTouched, false), copyClaim)
+}
+
+// restoreQueuedReplicas succeeds once this node has each extent of group in its repair queue that the site needs, and of which a voter
+// has a good replica or one on a disk that may return. A log cursor passes such an extent, so that the others are copied meanwhile.
+func (service *Service) restoreQueuedReplicas(ctx context.Context, group uint32) error {
+	if service.store.HasUnqueuedRepairs() {
+		return errors.New("the node has yet to queue the replicas of an offline disk for repair")
+	}
+	return service.store.VisitRepairs(group, auditBatchLength, func(claims []*pb.ExtentClaim) error {
+		return service.rebuilds.copyClaims(ctx, group, service.selectNeededClaims(ctx, claims), func(ctx context.Context, claim *pb.ExtentClaim) error {
+			err := service.restoreFromSiblings(ctx, claim)
+			if !extentrpc.IsDiskOffline(err) && (isWithoutGoodCopy(err) || hasCorruptCause(err)) {
+				return nil
+			}
+			return err
+		})
+	})
+}
+
+// selectNeededClaims returns the claims that have no verdict which releases them.
+func (service *Service) selectNeededClaims(ctx context.Context, claims []*pb.ExtentClaim) (needed []*pb.ExtentClaim) {
+	for index, verdict := range service.getVerdicts(ctx, claims) {
+		if !store.IsRelease(verdict) {
+			needed = append(needed, claims[index])
+		}
+	}
+	return needed
 }
 
 // isWithoutGoodCopy reports whether err is the answer of the voters that none of them can serve an extent.
@@ -85,6 +107,10 @@ func selectClaims(claims []*pb.ExtentClaim, values []bool, selected bool) []*pb.
 		}
 	}
 	return result
+}
+
+func (service *Service) restoreFromSiblings(ctx context.Context, claim *pb.ExtentClaim) error {
+	return service.restoreReplica(claim, func(run block.Run) error { return service.readFromSiblings(ctx, claim.Extent, run) })
 }
 
 // restoreReplica stores the extent that fill provides, unless a concurrent call or put has.
@@ -205,7 +231,7 @@ func (service *Service) scrubReplicas(ctx context.Context) error {
 			if err := limiter.WaitN(ctx, max(int(claim.Extent.Length), block.Size)); err != nil {
 				return err
 			}
-			if err := service.verifyReplica(claim.Extent); err != nil && !errors.Is(err, extentrpc.ErrCorrupt) && !errors.Is(err, extentrpc.ErrNotFound) {
+			if err := service.verifyReplica(claim.Extent); err != nil && !isWithoutGoodCopy(err) && !extentrpc.IsDiskOffline(err) {
 				return err
 			}
 			service.counters.scrubbedBytes.Add(int64(claim.Extent.Length))

@@ -258,5 +258,6 @@ func (service *Service) listGroups() iter.Seq[uint32] {
 
 // isCaughtUpVoter reports whether this node has, or will be repaired to have, each durable extent of group.
 func (service *Service) isCaughtUpVoter(group uint32) bool {
-	return extentrpc.IsMember(service.config.Shards.GetReplicas(group), service.config.Node) && service.config.IsCaughtUp(group) && service.store.IsVerified()
+	return extentrpc.IsMember(service.config.Shards.GetReplicas(group), service.config.Node) && service.config.IsCaughtUp(group) && service.store.IsVerified() &&
+		!service.mayLackLogEntries(group)
 }

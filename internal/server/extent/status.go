@@ -119,6 +119,8 @@ func (service *Service) inspectReplica(extent *pb.Extent, verify bool) (ReplicaS
 		err = service.verifyReplica(replica.Claim.Extent)
 	}
 	switch {
+	case errors.Is(err, extentrpc.ErrNotFound) && service.mayLackLogEntries(service.getGroup(extent)):
+		return ReplicaOffline, nil
 	case errors.Is(err, extentrpc.ErrNotFound) || replica.GetIsDemoted():
 		return ReplicaMissing, nil
 	case (err != nil || replica.IsDamaged) && service.store.IsOffline(block.GetID(extent)):

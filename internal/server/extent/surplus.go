@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -195,5 +194,5 @@ func (service *Service) putReferencedReplicas(ctx context.Context, claims []*pb.
 			referenced = append(referenced, claims[index])
 		}
 	}
-	return service.putMissingReplicas(ctx, referenced, new(atomic.Bool))
+	return service.putMissingReplicas(ctx, referenced, new(skippedReplicas))
 }

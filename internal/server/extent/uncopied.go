@@ -6,19 +6,21 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // PutReplicas makes each extent of group that this node has, and that the site still needs, durable on a write quorum. It is
 // for an uncopied voter, whose log no other voter reads. hasDamage means that it has skipped a damaged replica.
+// It puts what it can, and fails after Intervals.AuditDelay, while a disk that is offline or unread may have further extents.
 func (service *Service) PutReplicas(ctx context.Context, group uint32) (hasDamage bool, err error) {
 	if !service.store.IsVerified() {
 		return false, errUnverifiedIndex
 	}
-	var isDamaged atomic.Bool
+	var skipped skippedReplicas
+	skipped.isOffline.Store(service.mayLackLogEntries(group))
 	err = service.runUnlessClosed(ctx, func(ctx context.Context) error {
 		isVisited := map[block.ID]bool{} // A touch moves its entry to the end of the log.
 		for cursor := (&pb.ExtentLogCursor{Group: group}); ; {
@@ -30,31 +32,34 @@ func (service *Service) PutReplicas(ctx context.Context, group uint32) (hasDamag
 			for _, claim := range claims {
 				isVisited[block.GetID(claim.Extent)] = true
 			}
-			if err := service.putMissingReplicas(ctx, claims, &isDamaged); err != nil || !page.HasMore {
+			if err := service.putMissingReplicas(ctx, claims, &skipped); err != nil || !page.HasMore {
 				return err
 			}
 			cursor = page.Cursor
 		}
 	})
-	return isDamaged.Load(), err
+	if err == nil && skipped.isOffline.Load() {
+		err = errors.Join(errUnreadDisks, clock.SleepFor(ctx, service.config.Intervals.AuditDelay))
+	}
+	return skipped.isDamaged.Load(), err
 }
 
-func (service *Service) putMissingReplicas(ctx context.Context, claims []*pb.ExtentClaim, isDamaged *atomic.Bool) error {
+// skippedReplicas has the reasons for which putMissingReplicas has omitted replicas.
+type skippedReplicas struct{ isDamaged, isOffline atomic.Bool }
+
+func (service *Service) putMissingReplicas(ctx context.Context, claims []*pb.ExtentClaim, skipped *skippedReplicas) error {
 	missing, err := service.client.TouchClaims(ctx, claims)
 	if err != nil {
 		return err
 	}
-	var needed []*pb.ExtentClaim
-	for index, verdict := range service.getVerdicts(ctx, missing) {
-		if !store.IsRelease(verdict) {
-			needed = append(needed, missing[index])
-		}
-	}
-	return visitClaimsWithBudget(ctx, service.moveBytes.Weighted, needed, func(ctx context.Context, claim *pb.ExtentClaim) error {
+	return visitClaimsWithBudget(ctx, service.moveBytes.Weighted, service.selectNeededClaims(ctx, missing), func(ctx context.Context, claim *pb.ExtentClaim) error {
 		run := newWholeRun(claim.Extent)
 		switch err := service.readReplica(claim.Extent, run); {
 		case errors.Is(err, extentrpc.ErrCorrupt):
-			isDamaged.Store(true)
+			skipped.isDamaged.Store(true)
+			return nil
+		case extentrpc.IsDiskOffline(err):
+			skipped.isOffline.Store(true)
 			return nil
 		case errors.Is(err, extentrpc.ErrNotFound): // An audit has freed it meanwhile.
 			return nil

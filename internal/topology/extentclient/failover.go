@@ -243,7 +243,8 @@ func combineReadFailures(set *pb.ExtentReplicaSet, failures map[uint32]error) er
 	switch {
 	case corruptIndex >= 0 && !slices.ContainsFunc(causes, extentrpc.IsUnavailable):
 		return causes[corruptIndex]
-	case corruptIndex < 0 && extentrpc.IsMajority(set.Voters, func(node uint32) bool { return errors.Is(failures[node], extentrpc.ErrNotFound) }):
+	case corruptIndex < 0 && !slices.ContainsFunc(causes, extentrpc.IsDiskOffline) &&
+		extentrpc.IsMajority(set.Voters, func(node uint32) bool { return errors.Is(failures[node], extentrpc.ErrNotFound) }):
 		return extentrpc.ErrNotFound
 	default:
 		return extentrpc.NewUnavailableError(causes...)

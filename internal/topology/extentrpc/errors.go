@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -27,6 +28,8 @@ var (
 	ErrNoSpace = errors.New("no space for extent")
 	// ErrCorrupt means that every copy of a block failed its checksum.
 	ErrCorrupt = block.ErrCorrupt
+	// errDiskOffline is the cause of an UnavailableError for which IsDiskOffline holds.
+	errDiskOffline = errors.New("a replica is on an offline disk")
 	// ErrInvalid means that a request is malformed or not permitted.
 	ErrInvalid = errors.New("invalid extent request")
 )
@@ -77,6 +80,24 @@ func IsUnavailable(err error) bool {
 	return isFound
 }
 
+// NewDiskOfflineError returns the UnavailableError for a replica whose disk is offline and may return.
+func NewDiskOfflineError(text string) error {
+	return NewUnavailableError(&CodedError{Kind: errDiskOffline, Text: text})
+}
+
+// IsDiskOffline reports whether err, or one of the failures that it combines, is from NewDiskOfflineError.
+func IsDiskOffline(err error) bool {
+	switch wrapper := err.(type) { //nolint:errorlint // It visits each wrapped error, and UnavailableError has no Unwrap.
+	case *UnavailableError:
+		return IsDiskOffline(wrapper.Cause)
+	case interface{ Unwrap() error }:
+		return IsDiskOffline(wrapper.Unwrap())
+	case interface{ Unwrap() []error }:
+		return slices.ContainsFunc(wrapper.Unwrap(), IsDiskOffline)
+	}
+	return errors.Is(err, errDiskOffline)
+}
+
 // RetryUntilRefusal repeats attempt while it is unavailable, until its peers have been silent, or
 // it has kept failing, for fragment.RefusalTimeout. A long attempt was a transfer in progress, and
 // counts only for the time that it takes to detect a failure.
@@ -124,7 +145,7 @@ func EncodeError(err error) *pb.ExtentResponse {
 	if stale, isStale := errors.AsType[*StaleMapError](err); isStale {
 		response.Code, response.ReplicaSet = pb.ExtentCode_EXTENT_CODE_STALE_MAP, stale.Current
 	} else if unavailable, isFound := errors.AsType[*UnavailableError](err); isFound {
-		response.SilenceNs = int64(time.Since(unavailable.SilentSince))
+		response.SilenceNs, response.IsDiskOffline = int64(time.Since(unavailable.SilentSince)), IsDiskOffline(err)
 	} else if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		response.Code = pb.ExtentCode_EXTENT_CODE_NO_SPACE
 	}
@@ -147,6 +168,8 @@ func decodeError(response *pb.ExtentResponse) error {
 		return &StaleMapError{Current: response.ReplicaSet}
 	case kind != nil:
 		return &CodedError{Kind: kind, Text: response.Error}
+	case response.IsDiskOffline:
+		return NewDiskOfflineError(response.Error)
 	default:
 		return &UnavailableError{SilentSince: time.Now().Add(-time.Duration(response.SilenceNs)), Cause: errors.New(response.Error)}
 	}

@@ -25,8 +25,7 @@ type diskSlot struct {
 	// Only Open and MaintainDisk use the other fields.
 
 	// failedDisk is set while a disk that has failed is still present. It would fail again, so only a restart or its removal ends that.
-	failedDisk  *disk
-	needsImport bool
+	failedDisk *disk
 }
 
 // attachDisks attaches the disks that are present during Open, whose verification covers their segments. Only an error of the internal disk is returned.
@@ -34,7 +33,7 @@ func (store *Store) attachDisks() error {
 	for _, directory := range store.config.Disks {
 		store.slots = append(store.slots, &diskSlot{directory: directory})
 	}
-	if err := store.attachInternalDisk(); err != nil {
+	if err := errors.Join(store.addMissingMountDepths(), store.attachInternalDisk()); err != nil {
 		return err
 	}
 	for _, slot := range store.slots {
@@ -68,6 +67,7 @@ func (store *Store) attachInternalDisk() error {
 		store.slots[slotIndex].disk.Store(internal)
 	}
 	internal.isOnline.Store(true)
+	internal.isImported.Store(true)
 	return store.recoverSegments(internal)
 }
 
@@ -153,12 +153,7 @@ func (store *Store) checkNewDisk(directory string) error {
 			return fmt.Errorf("it has no %s but contains %q: a new disk must be empty", labelFileName, name)
 		}
 	}
-	for _, row := range store.getDiskRows() {
-		if row.Directory == directory && !row.IsOnRootFileSystem && store.isOnRootFileSystem(directory) {
-			return errors.New("it is on the root file system, unlike the previous disk at this path: mount a disk there")
-		}
-	}
-	return nil
+	return store.checkMounted(directory)
 }
 
 func (store *Store) isOnRootFileSystem(directory string) bool {
@@ -195,7 +190,6 @@ func (store *Store) attachDisk(slot *diskSlot, verify func(*disk) error) error {
 	store.updateMutex.Lock()
 	defer store.updateMutex.Unlock()
 	attached.isOnline.Store(attached.getFailure() == nil)
-	slot.needsImport = true
 	store.hasGarbage.Store(true)
 	return attached.getFailure()
 }
@@ -219,8 +213,15 @@ func (store *Store) registerDisk(disk *disk) error {
 	if err := createDirectories(fileSystem, store.getSegmentDirectory(disk.directory)); err != nil {
 		return err
 	}
+	depth, err := store.measureMountDepth(disk.directory)
+	if err != nil {
+		return err
+	}
 	row := &pb.ExtentDisk{Directory: disk.directory, IsOnRootFileSystem: store.isOnRootFileSystem(disk.directory)}
-	return store.updateDiskRows(func(_ *indexUpdate, disks map[uint32]*pb.ExtentDisk) { disks[disk.number] = row })
+	return store.updateDiskRows(func(update *indexUpdate, disks map[uint32]*pb.ExtentDisk) {
+		disks[disk.number] = row
+		update.SetRow(makeMountDepthKey(disk.directory), depth)
+	})
 }
 
 // MaintainDisk notices the removal of the disk at Config.Disks[index], attaches a disk that has appeared there, and imports
@@ -230,7 +231,7 @@ func (store *Store) MaintainDisk(ctx context.Context, index int) error {
 	if current := slot.disk.Load(); current != nil {
 		err := store.probeDisk(current)
 		if err == nil && current.isOnline.Load() {
-			err = store.checkDiskError(current, store.importSegments(ctx, slot, current))
+			err = store.checkDiskError(current, store.importSegments(ctx, current))
 		}
 		if current.getFailure() == nil {
 			return err

@@ -89,7 +89,7 @@ func IsRelease(verdict pb.ExtentVerdict) bool {
 type segmentGarbage struct {
 	segment uint64
 	ranges  []ByteRange
-	// isWhole is true if the segment is sealed and has no replicas.
+	// isWhole is true if the segment is sealed, and has neither replicas nor bytes that an import has not parsed.
 	isWhole bool
 }
 
@@ -111,6 +111,8 @@ func (store *Store) Reclaim() error {
 }
 
 func (store *Store) reclaimBatch(disk *disk) error {
+	disk.reclaimMutex.Lock()
+	defer disk.reclaimMutex.Unlock()
 	segments, err := store.listGarbage(disk)
 	if err != nil || len(segments) == 0 {
 		return err
@@ -145,7 +147,11 @@ func (store *Store) listGarbage(disk *disk) ([]*segmentGarbage, error) {
 	rowCount := 0
 	start, end := makeDiskRange(prefixGarbage, disk.number)
 	err := rows.Visit(snapshot, start, end, func(key []byte, length *rows.Number) bool {
-		if segment := rows.GetKeyValue(key, 0); len(segments) == 0 || segments[len(segments)-1].segment != segment {
+		segment := rows.GetKeyValue(key, 0)
+		if segment == disk.scannedSegment {
+			return true
+		}
+		if len(segments) == 0 || segments[len(segments)-1].segment != segment {
 			segments = append(segments, &segmentGarbage{segment: segment})
 		}
 		last := segments[len(segments)-1]
@@ -160,8 +166,9 @@ func (store *Store) listGarbage(disk *disk) ([]*segmentGarbage, error) {
 		var liveCount rows.Number
 		_, liveErr := rows.Get(snapshot, rows.MakeKey(prefixLiveCount, garbage.segment), &liveCount)
 		isOpen, openErr := rows.Get(snapshot, rows.MakeKey(prefixOpenSegment, garbage.segment), new(rows.Number))
-		garbage.isWhole = liveCount == 0 && !isOpen
-		err = errors.Join(err, liveErr, openErr)
+		isUnparsed, importErr := rows.Get(snapshot, rows.MakeKey(prefixImport, garbage.segment), new(rows.Number))
+		garbage.isWhole = liveCount == 0 && !isOpen && !isUnparsed
+		err = errors.Join(err, liveErr, openErr, importErr)
 	}
 	return segments, err
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -39,6 +40,11 @@ type disk struct {
 	isOnline atomic.Bool
 	failure  atomic.Pointer[error]
 	putCount atomic.Int32
+	// isImported is set once the index has the replicas of all segments.
+	isImported atomic.Bool
+	// reclaimMutex serialises reclaimBatch, and guards scannedSegment, which an import is reading.
+	reclaimMutex   sync.Mutex
+	scannedSegment uint64
 }
 
 func (disk *disk) getFailure() error {

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
 	"strconv"
@@ -17,12 +16,13 @@ import (
 
 // importSegments indexes the segments of disk that the index lacks, once after each attachment. So the loss of the index, or its
 // restore from a backup, costs no replica. The sweep collects the imported replicas that had been freed.
-func (store *Store) importSegments(ctx context.Context, slot *diskSlot, disk *disk) error {
-	if !slot.needsImport || !store.IsVerified() {
+//
+// A segment has a row of prefixImport until all its bytes have been parsed. Each attachment resumes at the offset in that row.
+func (store *Store) importSegments(ctx context.Context, disk *disk) error {
+	if disk.isImported.Load() || !store.IsVerified() {
 		return nil
 	}
-	fileSystem, directory := store.config.DiskFileSystem, store.getSegmentDirectory(disk.directory)
-	names, err := fileSystem.List(directory)
+	names, err := disk.fileSystem.List(store.getSegmentDirectory(disk.directory))
 	if err != nil {
 		return err
 	}
@@ -34,95 +34,110 @@ func (store *Store) importSegments(ctx context.Context, slot *diskSlot, disk *di
 		}
 		isIndexed, err := store.isSegmentIndexed(disk, segment)
 		if err == nil && !isIndexed {
-			err = store.importSegment(disk, fileSystem.PathJoin(directory, name))
+			segment, err = store.adoptSegment(disk, name)
+		}
+		if err == nil {
+			err = store.resumeImport(ctx, disk, segment)
 		}
 		if err := errors.Join(err, ctx.Err(), disk.getFailure()); err != nil {
 			return err
 		}
 	}
-	slot.needsImport = false
+	disk.isImported.Store(true)
 	return nil
 }
 
-// isSegmentIndexed reads the rows in the order in which a lane leaves them: a segment has its live count before it is sealed.
+// isSegmentIndexed reads the rows in the order in which a segment leaves them: it has its live count before it is sealed.
 func (store *Store) isSegmentIndexed(disk *disk, segment uint64) (bool, error) {
-	isOpen, openErr := rows.Get(store.index, rows.MakeKey(prefixOpenSegment, segment), new(rows.Number))
-	hasLiveCount, liveErr := rows.Get(store.index, rows.MakeKey(prefixLiveCount, segment), new(rows.Number))
-	return getDiskNumber(segment) == disk.number && (isOpen || hasLiveCount), errors.Join(openErr, liveErr)
+	if getDiskNumber(segment) != disk.number {
+		return false, nil
+	}
+	for _, prefix := range []byte{prefixImport, prefixOpenSegment, prefixLiveCount} {
+		if isFound, err := rows.Get(store.index, rows.MakeKey(prefix, segment), new(rows.Number)); isFound || err != nil {
+			return isFound, err
+		}
+	}
+	return false, nil
 }
 
-// importSegment gives the file at path a new ID, which no row can name. After a crash, Open replays it only up to its next hole.
-func (store *Store) importSegment(disk *disk, path string) error {
-	if err := store.probeDisk(disk); err != nil {
+// adoptSegment gives the file with this name a new ID, which no replica can name.
+func (store *Store) adoptSegment(disk *disk, name string) (segment uint64, err error) {
+	if segment, err = store.allocateSegment(disk, func(update *indexUpdate, segment uint64) {
+		update.SetRow(rows.MakeKey(prefixImport, segment), rows.Number(0))
+	}); err != nil {
+		return 0, err
+	}
+	err = disk.fileSystem.Rename(disk.fileSystem.PathJoin(store.getSegmentDirectory(disk.directory), name), store.getSegmentPath(segment))
+	if errors.Is(err, fs.ErrNotExist) { // Reclaim has removed it.
+		return segment, store.updateIndex(func(update *indexUpdate) { update.DeleteRow(rows.MakeKey(prefixImport, segment)) })
+	}
+	return segment, err
+}
+
+// resumeImport indexes the records of segment that no earlier import has reached.
+func (store *Store) resumeImport(ctx context.Context, disk *disk, segment uint64) error {
+	var offset rows.Number
+	importKey := rows.MakeKey(prefixImport, segment)
+	if isFound, err := rows.Get(store.index, importKey, &offset); !isFound {
 		return err
 	}
-	segment, err := store.allocateSegment(disk)
-	if err != nil {
-		return err
-	}
-	fileSystem := store.config.DiskFileSystem
-	if err := fileSystem.Rename(path, store.getSegmentPath(segment)); errors.Is(err, fs.ErrNotExist) { // Reclaim has removed it.
-		return store.sealSegment(segment, 0)
-	} else if err != nil {
-		return err
-	}
-	file, err := fileSystem.OpenReadWrite(store.getSegmentPath(segment), vfs.WriteCategoryUnspecified)
+	file, err := disk.fileSystem.OpenReadWrite(store.getSegmentPath(segment), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := errors.Join(file.SyncData(), syncDirectory(fileSystem, store.getSegmentDirectory(disk.directory))); err != nil {
+	info, err := file.Stat()
+	if err := errors.Join(err, file.SyncData(), syncDirectory(disk.fileSystem, store.getSegmentDirectory(disk.directory))); err != nil {
 		return err
 	}
-	length, err := store.importRecords(disk, file, segment)
+	store.setScannedSegment(disk, segment)
+	defer store.setScannedSegment(disk, 0)
+	scanner := &segmentScanner{file: file, segment: segment, fileLength: info.Size()}
+	err = scanner.visitRecords(int64(offset), func(replica *pb.ExtentReplica) error {
+		record := ByteRange{replica.RecordOffset, getRecordLength(replica)}
+		disk.fileSystem.DropCachedPages(file, record)
+		return errors.Join(ctx.Err(), store.updateIndex(func(update *indexUpdate) {
+			if scanner.hasUnparsedPages = !update.importRecord(disk, replica) || scanner.hasUnparsedPages; !scanner.hasUnparsedPages {
+				update.SetRow(importKey, rows.Number(record.Offset+record.Length))
+			}
+		}))
+	})
 	if err != nil {
 		return err
 	}
-	return store.sealSegment(segment, length)
-}
-
-// importRecords returns the end of the valid records. It skips holes, and stops at anything else that is no record, because user data may follow.
-func (store *Store) importRecords(disk *disk, file vfs.File, segment uint64) (offset int64, err error) {
-	for {
-		if offset, err = skipHole(file, offset); err != nil {
-			return 0, err
-		}
-		replica, err := readRecord(file, segment, offset)
-		if errors.Is(err, errInvalidRecord) {
-			return offset, nil
-		}
-		if err == nil {
-			err = store.importRecord(disk, replica)
-		}
-		if err != nil {
-			return 0, err
-		}
-		store.config.DiskFileSystem.DropCachedPages(file, ByteRange{offset, getRecordLength(replica)})
-		offset += getRecordLength(replica)
+	if scanner.hasUnparsedPages {
+		store.config.Logger.Warn("an imported segment has damaged or unreadable bytes, which the node keeps", "segment", store.getSegmentPath(segment))
+		return store.probeDisk(disk)
 	}
-}
-
-// importRecord makes replica garbage if the store has another good one.
-func (store *Store) importRecord(disk *disk, replica *pb.ExtentReplica) error {
 	return store.updateIndex(func(update *indexUpdate) {
-		if previous := update.getReplica(block.GetID(replica.Claim.Extent)); previous == nil || previous.IsDamaged {
-			update.addRecords(disk, []*pb.ExtentReplica{replica})
-			return
-		}
-		update.addGarbage(replica.Segment, ByteRange{replica.RecordOffset, getRecordLength(replica)})
-		update.SetRow(rows.MakeKey(prefixOpenSegment, replica.Segment), rows.Number(replica.RecordOffset+getRecordLength(replica)))
+		update.DeleteRow(importKey)
+		update.addGarbage(segment, ByteRange{alignLength(info.Size()), 0}) // As in sealSegment.
 	})
 }
 
-// skipHole returns the offset of the first page from offset on that is not all zeros, or the end of file.
-func skipHole(file io.ReaderAt, offset int64) (int64, error) {
-	for page := make([]byte, recordAlignment); ; offset += recordAlignment {
-		length, err := file.ReadAt(page, offset)
-		if errors.Is(err, io.EOF) {
-			return offset, nil
-		}
-		if err != nil || slices.ContainsFunc(page[:length], func(value byte) bool { return value != 0 }) {
-			return offset, err
+// setScannedSegment returns when Reclaim no longer works on segment. A record that is freed during its scan thus keeps its garbage row.
+func (store *Store) setScannedSegment(disk *disk, segment uint64) {
+	disk.reclaimMutex.Lock()
+	defer disk.reclaimMutex.Unlock()
+	disk.scannedSegment = segment
+	store.hasGarbage.Store(true)
+}
+
+// importRecord indexes replica, or makes it garbage if the store has a durable one. It returns false if it has done neither.
+func (update *indexUpdate) importRecord(disk *disk, replica *pb.ExtentReplica) (isSettled bool) {
+	id := block.GetID(replica.Claim.Extent)
+	previous := update.getReplica(id)
+	switch {
+	case previous.GetSegment() == replica.Segment && previous.GetRecordOffset() == replica.RecordOffset:
+	case update.GetRow(rows.MakeKey(prefixGarbage, replica.Segment, uint64(replica.RecordOffset)), new(rows.Number)):
+	case IsDurable(previous):
+		update.addGarbage(replica.Segment, ByteRange{replica.RecordOffset, getRecordLength(replica)})
+	case previous != nil && replica.IsDamaged: // The other replica may be intact, on an offline disk.
+		return false
+	default:
+		if update.addRecords(disk, []*pb.ExtentReplica{replica}); replica.IsDamaged {
+			update.SetRow(makeExtentKey(prefixRepair, id), replica.Claim)
 		}
 	}
+	return true
 }

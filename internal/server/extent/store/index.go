@@ -25,6 +25,9 @@ const (
 	prefixLiveCount   = 's' // segment -> number of replicas in it
 	prefixOpenSegment = 'o' // segment -> indexed length
 	prefixRecovered   = 'k' // segment that Open has sealed -> indexed length
+	prefixSegmentKey  = 'y' // open or recovered segment -> ExtentRecordHeader.segment_key
+	prefixImport      = 'n' // imported segment -> the length that has been parsed, if that is not all
+	prefixMountDepth  = 'f' // the bytes of an element of Config.Disks -> the mount depth of its last disk
 	prefixGarbage     = 'g' // segment, offset -> length
 )
 

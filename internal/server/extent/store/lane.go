@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,10 +69,11 @@ type lane struct {
 	disk     *disk
 	putCount atomic.Int32
 
-	// appendMutex guards file, segment and length. file is nil if no segment is open.
+	// appendMutex guards file, segment, key and length. file is nil if no segment is open.
 	appendMutex sync.Mutex
 	file        vfs.File
 	segment     uint64
+	key         uint64
 	length      int64
 
 	// flushToken is held while a group is fsynced and indexed, so groups are indexed in file order.
@@ -98,12 +100,7 @@ type commitGroup struct {
 func (lane *lane) putRecord(claim *pb.ExtentClaim, run block.Run, isCached bool) error {
 	lane.putCount.Add(1)
 	defer lane.putCount.Add(-1)
-	header, err := encodeHeader(&pb.ExtentRecordHeader{Claim: claim, Checksums: run.Checksums})
-	if err != nil {
-		return err
-	}
-	replica := &pb.ExtentReplica{Claim: claim, Checksums: run.Checksums, HeaderLength: uint32(len(header))}
-	group, err := lane.appendRecord(replica, header, run.Data, isCached)
+	group, err := lane.appendRecord(&pb.ExtentReplica{Claim: claim, Checksums: run.Checksums}, run.Data, isCached)
 	if err != nil {
 		return err
 	}
@@ -120,7 +117,7 @@ func (lane *lane) putRecord(claim *pb.ExtentClaim, run block.Run, isCached bool)
 	return group.err
 }
 
-func (lane *lane) appendRecord(replica *pb.ExtentReplica, header, data []byte, isCached bool) (group *commitGroup, err error) {
+func (lane *lane) appendRecord(replica *pb.ExtentReplica, data []byte, isCached bool) (group *commitGroup, err error) {
 	lane.appendMutex.Lock()
 	defer lane.appendMutex.Unlock()
 	if err := lane.disk.getFailure(); err != nil {
@@ -132,15 +129,20 @@ func (lane *lane) appendRecord(replica *pb.ExtentReplica, header, data []byte, i
 		}
 	}
 	if lane.file == nil {
-		if lane.segment, lane.file, err = lane.store.createSegment(lane.disk); err != nil {
+		lane.key = rand.Uint64() | 1
+		if lane.segment, lane.file, err = lane.store.createSegment(lane.disk, lane.key); err != nil {
 			return nil, err
 		}
+	}
+	header, err := encodeHeader(&pb.ExtentRecordHeader{Claim: replica.Claim, Checksums: replica.Checksums, SegmentKey: lane.key})
+	if err != nil {
+		return nil, err
 	}
 	if err := lane.writeRecordLocked(header, data); err != nil {
 		// A shorter record over the partial one would leave user data where replay expects a header.
 		return nil, errors.Join(err, lane.sealLocked())
 	}
-	replica.Segment, replica.RecordOffset = lane.segment, lane.length
+	replica.Segment, replica.RecordOffset, replica.HeaderLength = lane.segment, lane.length, uint32(len(header))
 	lane.length += getRecordLength(replica)
 
 	lane.groupMutex.Lock()

@@ -122,6 +122,31 @@ func (store *Store) ListRepairs(maxCount int) (ids []block.ID, err error) {
 	return ids, err
 }
 
+// VisitRepairs passes the claims of the extent group with this number in the repair queue to visit, in batches, until the first error.
+func (store *Store) VisitRepairs(number uint32, batchLength int, visit func([]*pb.ExtentClaim) error) error {
+	group := block.DecodeGroup(number, store.config.ShardCount)
+	for start := rows.MakeKey(prefixRepair); start != nil; {
+		var claims []*pb.ExtentClaim
+		var next []byte
+		err := rows.Visit(store.index, start, rows.MakeKey(prefixRepair+1), func(_ []byte, claim *pb.ExtentClaim) bool {
+			if id := block.GetID(claim.Extent); len(claims) == batchLength {
+				next = makeExtentKey(prefixRepair, id)
+			} else if group.Contains(id) {
+				claims = append(claims, claim)
+			}
+			return next == nil
+		})
+		if err == nil && len(claims) > 0 {
+			err = visit(claims)
+		}
+		if err != nil {
+			return err
+		}
+		start = next
+	}
+	return nil
+}
+
 // FinishRepair removes id from the repair queue, unless its replica is damaged.
 func (store *Store) FinishRepair(id block.ID) error {
 	return store.updateIndex(func(update *indexUpdate) {

@@ -100,23 +100,31 @@ func (store *Store) listOfflineDisks() (numbers []uint32) {
 	return numbers
 }
 
-// isAwaited reports whether the directory of the offline disk number is among the node's disks, and has no other disk.
-func (store *Store) isAwaited(number uint32) bool {
-	directory := store.getDiskRows()[number].GetDirectory()
+// HasUnreadDisks reports whether an element of Config.Disks has no disk online, or one whose import has not ended. Since disks may
+// change their paths, each offline disk may then return. Otherwise it has been replaced or removed.
+func (store *Store) HasUnreadDisks() bool {
 	return slices.ContainsFunc(store.slots, func(slot *diskSlot) bool {
 		current := slot.disk.Load()
-		return slot.directory == directory && (current == nil || !current.isOnline.Load())
+		return current == nil || !current.isOnline.Load() || !current.isImported.Load()
 	})
+}
+
+// HasUnreplayedDisks reports whether a disk that may return has open segments that this process has not replayed. After a power
+// loss, the index lacks their last acknowledged replicas.
+func (store *Store) HasUnreplayedDisks() bool {
+	for range store.unreplayedDisks.Range {
+		return store.HasUnreadDisks()
+	}
+	return false
 }
 
 // IsOnReplacedDisk reports whether the replica of id is on an offline disk that has been replaced or removed.
 func (store *Store) IsOnReplacedDisk(id block.ID) bool {
-	replica, err := store.GetReplica(id)
-	return err == nil && !store.isDiskOnline(getDiskNumber(replica.Segment)) && !store.isAwaited(getDiskNumber(replica.Segment))
+	return !store.HasUnreadDisks() && store.IsOffline(id)
 }
 
 // forgetEmptyDisks deletes the rows of each offline disk that no replica names any more. If it returns, it is imported.
-// A disk is remembered while its slot is empty, for checkNewDisk.
+// A disk is remembered while it may return.
 func (store *Store) forgetEmptyDisks() error {
 	if len(store.listOfflineDisks()) == 0 || !store.IsVerified() || !store.attachMutex.TryLock() {
 		return nil
@@ -124,12 +132,13 @@ func (store *Store) forgetEmptyDisks() error {
 	defer store.attachMutex.Unlock()
 	for _, number := range store.listOfflineDisks() {
 		// The demoted replicas are not counted by disk, so they must have been freed.
-		if store.isAwaited(number) || getReplicaBytes(store.GetState(), number) > 0 || store.queuedOfflineCount.Load() != store.offlineCount.Load() {
+		if store.HasUnreadDisks() || getReplicaBytes(store.GetState(), number) > 0 || store.queuedOfflineCount.Load() != store.offlineCount.Load() {
 			continue
 		}
 		err := store.updateDiskRows(func(update *indexUpdate, disks map[uint32]*pb.ExtentDisk) {
 			delete(disks, number)
-			for _, prefix := range []byte{prefixLiveCount, prefixOpenSegment, prefixRecovered, prefixGarbage} {
+			store.unreplayedDisks.Delete(number)
+			for _, prefix := range []byte{prefixLiveCount, prefixOpenSegment, prefixRecovered, prefixSegmentKey, prefixImport, prefixGarbage} {
 				update.DeleteRows(makeDiskRange(prefix, number))
 			}
 		})

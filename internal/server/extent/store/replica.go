@@ -12,7 +12,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
 )
 
-var errDiskOffline = errors.New("its disk is offline")
+// ErrDiskOffline accompanies the block.ErrCorrupt of a replica whose disk is offline.
+var ErrDiskOffline = errors.New("its disk is offline")
 
 // GetReplica returns the row of id, which may be demoted or damaged, or ErrNotFound.
 func (store *Store) GetReplica(id block.ID) (*pb.ExtentReplica, error) {
@@ -129,11 +130,12 @@ func (store *Store) readExtent(extent *pb.Extent, run block.Run, isUse bool) err
 		if readErr == nil && isUse && replica.IsDemoted {
 			return store.RecordUse(block.GetID(extent))
 		}
-		if !errors.Is(readErr, block.ErrCorrupt) || errors.Is(readErr, errDiskOffline) {
+		if !errors.Is(readErr, block.ErrCorrupt) || errors.Is(readErr, ErrDiskOffline) {
 			return readErr
 		}
 		// The record may have been freed or replaced since its row was read.
-		if isCurrent, err := store.markDamaged(replica); isCurrent || err != nil {
+		// If the disk has turned out to have failed as a whole, the next attempt reports that.
+		if isCurrent, err := store.markDamaged(replica); err != nil || isCurrent && store.isDiskOnline(getDiskNumber(replica.Segment)) {
 			return errors.Join(readErr, err)
 		}
 	}
@@ -141,7 +143,7 @@ func (store *Store) readExtent(extent *pb.Extent, run block.Run, isUse bool) err
 
 func (store *Store) readReplica(replica *pb.ExtentReplica, run block.Run) error {
 	if !store.isDiskOnline(getDiskNumber(replica.Segment)) {
-		return fmt.Errorf("%w: extent %v: %w", block.ErrCorrupt, block.GetID(replica.Claim.Extent), errDiskOffline)
+		return fmt.Errorf("%w: extent %v: %w", block.ErrCorrupt, block.GetID(replica.Claim.Extent), ErrDiskOffline)
 	}
 	file, err := store.config.FileSystem.Open(store.getSegmentPath(replica.Segment))
 	if err == nil {

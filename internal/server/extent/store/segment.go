@@ -24,7 +24,7 @@ const (
 	headerPrefixLength = 8
 )
 
-// errInvalidRecord marks the end of the complete records of a segment.
+// errInvalidRecord means that no complete record starts at an offset.
 var errInvalidRecord = errors.New("invalid record")
 
 func alignLength(length int64) int64 { return (length + recordAlignment - 1) &^ (recordAlignment - 1) }
@@ -57,32 +57,45 @@ func encodeHeader(header *pb.ExtentRecordHeader) ([]byte, error) {
 
 // readRecord returns the row for the record at offset, or errInvalidRecord if it is incomplete.
 func readRecord(file io.ReaderAt, segment uint64, offset int64) (*pb.ExtentReplica, error) {
+	replica, _, err := readHeader(file, segment, offset)
+	if err != nil {
+		return nil, err
+	}
+	return replica, verifyRecord(file, replica)
+}
+
+// readHeader is readRecord without the verification of the data. It also returns ExtentRecordHeader.segment_key.
+func readHeader(file io.ReaderAt, segment uint64, offset int64) (replica *pb.ExtentReplica, key uint64, err error) {
 	page := make([]byte, recordAlignment)
 	if _, err := file.ReadAt(page, offset); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+		return nil, 0, err
 	}
 	headerLength := headerPrefixLength + int64(binary.LittleEndian.Uint32(page))
 	if headerLength > recordAlignment {
-		return nil, errInvalidRecord
+		return nil, 0, errInvalidRecord
 	}
 	encoded, header := page[headerPrefixLength:headerLength], &pb.ExtentRecordHeader{}
 	if crc32.ChecksumIEEE(encoded) != binary.LittleEndian.Uint32(page[4:]) || header.UnmarshalVT(encoded) != nil {
-		return nil, errInvalidRecord
+		return nil, 0, errInvalidRecord
 	}
 	length := header.GetClaim().GetExtent().GetLength()
-	blocks := block.GetCoveringRange(0, length)
-	if length == 0 || length > fragment.MaxExtentLength || len(header.Checksums) != int(blocks.End) {
-		return nil, errInvalidRecord
+	if length == 0 || length > fragment.MaxExtentLength || len(header.Checksums) != int(block.GetCoveringRange(0, length).End) {
+		return nil, 0, errInvalidRecord
 	}
-	replica := &pb.ExtentReplica{
+	return &pb.ExtentReplica{
 		Claim: header.Claim, Checksums: header.Checksums,
 		Segment: segment, RecordOffset: offset, HeaderLength: uint32(headerLength),
-	}
-	err := readBlocks(file, replica, block.NewEmptyRun(blocks, make([]byte, length)))
+	}, header.SegmentKey, nil
+}
+
+// verifyRecord returns errInvalidRecord if the data of replica is incomplete or fails its checksums.
+func verifyRecord(file io.ReaderAt, replica *pb.ExtentReplica) error {
+	length := replica.Claim.Extent.Length
+	err := readBlocks(file, replica, block.NewEmptyRun(block.GetCoveringRange(0, length), make([]byte, length)))
 	if errors.Is(err, block.ErrCorrupt) {
-		return nil, errInvalidRecord
+		return errInvalidRecord
 	}
-	return replica, err
+	return err
 }
 
 // readBlocks fills run from the record of replica and verifies it.
@@ -97,12 +110,15 @@ func readBlocks(file io.ReaderAt, replica *pb.ExtentReplica, run block.Run) erro
 	return run.Verify(replica.Claim.Extent, blocks)
 }
 
-// allocateSegment returns the ID of a new segment of disk, which Open would replay.
-func (store *Store) allocateSegment(disk *disk) (segment uint64, err error) {
+// allocateSegment returns the ID of a new segment of disk, once the rows that addRows sets for it are durable.
+func (store *Store) allocateSegment(disk *disk, addRows func(update *indexUpdate, segment uint64)) (segment uint64, err error) {
+	if err := store.probeDisk(disk); err != nil {
+		return 0, err
+	}
 	err = store.updateIndex(func(update *indexUpdate) {
 		update.state.LastSegment++
 		segment = uint64(disk.number)<<diskNumberShift | update.state.LastSegment
-		update.SetRow(rows.MakeKey(prefixOpenSegment, segment), rows.Number(0))
+		addRows(update, segment)
 	})
 	if err == nil {
 		err = store.SyncIndex()
@@ -110,12 +126,12 @@ func (store *Store) allocateSegment(disk *disk) (segment uint64, err error) {
 	return segment, err
 }
 
-// createSegment returns a new empty segment of disk.
-func (store *Store) createSegment(disk *disk) (segment uint64, file vfs.File, err error) {
-	if err := store.probeDisk(disk); err != nil {
-		return 0, nil, err
-	}
-	if segment, err = store.allocateSegment(disk); err != nil {
+// createSegment returns a new empty segment of disk, which Open would replay. key is its ExtentRecordHeader.segment_key.
+func (store *Store) createSegment(disk *disk, key uint64) (segment uint64, file vfs.File, err error) {
+	if segment, err = store.allocateSegment(disk, func(update *indexUpdate, segment uint64) {
+		update.SetRow(rows.MakeKey(prefixOpenSegment, segment), rows.Number(0))
+		update.SetRow(rows.MakeKey(prefixSegmentKey, segment), rows.Number(key))
+	}); err != nil {
 		return 0, nil, err
 	}
 	if file, err = disk.fileSystem.Create(store.getSegmentPath(segment), vfs.WriteCategoryUnspecified); err != nil {
@@ -130,7 +146,11 @@ func (store *Store) createSegment(disk *disk) (segment uint64, file vfs.File, er
 // indexRecords adds consecutive fsynced records of one open segment to the index. A record
 // replaces an earlier one of the same extent.
 func (store *Store) indexRecords(disk *disk, replicas []*pb.ExtentReplica) error {
-	return store.updateIndex(func(update *indexUpdate) { update.addRecords(disk, replicas) })
+	return store.updateIndex(func(update *indexUpdate) {
+		update.addRecords(disk, replicas)
+		last := replicas[len(replicas)-1]
+		update.SetRow(rows.MakeKey(prefixOpenSegment, last.Segment), rows.Number(last.RecordOffset+getRecordLength(last)))
+	})
 }
 
 func (update *indexUpdate) addRecords(disk *disk, replicas []*pb.ExtentReplica) {
@@ -147,9 +167,7 @@ func (update *indexUpdate) addRecords(disk *disk, replicas []*pb.ExtentReplica) 
 		update.insertReplica(replica)
 		update.store.protectLocked(id)
 	}
-	last := replicas[len(replicas)-1]
-	update.addLiveCount(last.Segment, len(replicas))
-	update.SetRow(rows.MakeKey(prefixOpenSegment, last.Segment), rows.Number(last.RecordOffset+getRecordLength(last)))
+	update.addLiveCount(replicas[0].Segment, len(replicas))
 }
 
 // sealSegment closes a segment whose records end at length. Any bytes after it are garbage.
@@ -162,6 +180,9 @@ func (store *Store) sealSegment(segment uint64, length int64) error {
 	}
 	return store.updateIndex(func(update *indexUpdate) {
 		update.DeleteRow(rows.MakeKey(prefixOpenSegment, segment))
+		if !update.GetRow(rows.MakeKey(prefixRecovered, segment), new(rows.Number)) {
+			update.DeleteRow(rows.MakeKey(prefixSegmentKey, segment))
+		}
 		// An empty range also makes Reclaim check whether the segment has any replica left.
 		update.addGarbage(segment, ByteRange{length, max(0, fileLength-length)})
 	})
@@ -172,7 +193,11 @@ func (store *Store) recoverSegments(disk *disk) error {
 	if err := store.reopenReturnedSegments(disk); err != nil {
 		return err
 	}
-	return store.replayOpenSegments(disk)
+	if err := store.replayOpenSegments(disk); err != nil {
+		return err
+	}
+	store.unreplayedDisks.Delete(disk.number)
+	return nil
 }
 
 // reopenReturnedSegments makes replayOpenSegments continue each recovered segment that has a record after its indexed length.
@@ -236,8 +261,8 @@ func (store *Store) recoverSegment(segment uint64, indexedLength int64) error {
 	return store.sealSegment(segment, indexedLength)
 }
 
-// replaySegment indexes the complete records from offset on and returns their end. A lane appends
-// without gaps, so no record after an incomplete one was acknowledged.
+// replaySegment indexes the intact records from offset on and returns their end. It continues after a damaged record, since later ones
+// may have been acknowledged. It omits that record, which cannot be told from a write that the crash has interrupted.
 func (store *Store) replaySegment(segment uint64, offset int64) (int64, error) {
 	disk := store.getDisk(getDiskNumber(segment))
 	file, err := disk.fileSystem.OpenReadWrite(store.getSegmentPath(segment), vfs.WriteCategoryUnspecified)
@@ -253,17 +278,20 @@ func (store *Store) replaySegment(segment uint64, offset int64) (int64, error) {
 	if err := errors.Join(err, file.SyncData()); err != nil {
 		return 0, err
 	}
-	for {
-		replica, err := readRecord(file, segment, offset)
-		if errors.Is(err, errInvalidRecord) {
-			return offset, nil
-		}
-		if err == nil {
-			err = store.indexRecords(disk, []*pb.ExtentReplica{replica})
-		}
-		if err != nil {
-			return 0, err
-		}
-		offset += getRecordLength(replica)
+	var key rows.Number
+	if _, err := rows.Get(store.index, rows.MakeKey(prefixSegmentKey, segment), &key); err != nil {
+		return 0, err
 	}
+	scanner := &segmentScanner{file: file, segment: segment, fileLength: info.Size()}
+	if key != 0 {
+		scanner.key = new(uint64(key))
+	}
+	err = scanner.visitRecords(offset, func(replica *pb.ExtentReplica) error {
+		if replica.IsDamaged || scanner.readErr != nil { // The next replay must start before a read that has failed.
+			return scanner.readErr
+		}
+		offset = replica.RecordOffset + getRecordLength(replica)
+		return store.indexRecords(disk, []*pb.ExtentReplica{replica})
+	})
+	return offset, errors.Join(err, scanner.readErr)
 }

@@ -10,6 +10,7 @@
 //     records after that length, and then seals the segment. A sealed segment is never appended to.
 //   - A segment that Open has sealed keeps that length in another row. Each later Open replays it from there, before any Reclaim.
 //   - The bytes of a record are deallocated only after the removal of its row is durable.
+//   - An import deallocates only the records that it has parsed, and resumes after a crash. Damage costs only the records that it touches.
 //   - Nothing is deallocated, and no replica is touched, until the index has been verified after Open.
 //   - Each replica has one entry in the log of its shard, or in an eviction queue if it is demoted.
 //     Each put and touch moves the entry to the end of the log.
@@ -62,6 +63,8 @@ type Config struct {
 	Disks []string
 	// DiskFileSystem reaches the Disks other than Directory, whose failures are not the node's. nil means FileSystem.
 	DiskFileSystem FileSystem
+	// FstabPath lists the mount points that are no new disks while they are not mounted. "" means /etc/fstab.
+	FstabPath string
 	// Owner describes the node. A disk that has been labelled by another is not used.
 	Owner string
 	// ReserveBytes is the space that replicas leave free in each file system. 0 means 5% of it, from 512 MiB to 2 GiB, but at most half.
@@ -90,6 +93,8 @@ type Store struct {
 	attachMutex sync.Mutex
 	disks       atomic.Pointer[map[uint32]*disk]
 	diskRows    atomic.Pointer[pb.ExtentDisks]
+	// unreplayedDisks has the number of each disk that had an open segment at Open, until its replay.
+	unreplayedDisks sync.Map
 	// offlineCount counts the failures of disks, and queuedOfflineCount those whose replicas are in the repair queue.
 	offlineCount, queuedOfflineCount atomic.Uint64
 
@@ -190,6 +195,13 @@ func (store *Store) recoverState() error {
 		return err
 	}
 	store.diskRows.Store(diskRows)
+	err = rows.Visit(store.index, rows.MakeKey(prefixOpenSegment), rows.MakeKey(prefixOpenSegment+1), func(key []byte, _ *rows.Number) bool {
+		store.unreplayedDisks.Store(getDiskNumber(rows.GetKeyValue(key, 0)), true)
+		return true
+	})
+	if err != nil {
+		return err
+	}
 	if err := store.attachDisks(); err != nil {
 		return err
 	}

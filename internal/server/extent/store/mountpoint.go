@@ -1,0 +1,90 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+
+	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
+)
+
+// The mount depth of a directory is the number of levels by which it is below the root of its file system. Without its disk,
+// a mount point belongs to the file system above it, so each directory in it has a greater depth than before.
+
+// mountPointDepth is that of a disk whose parent is a mount point.
+const mountPointDepth = 1
+
+func makeMountDepthKey(directory string) []byte {
+	return append([]byte{prefixMountDepth}, directory...)
+}
+
+// measureMountDepth follows ".." instead of the names in directory, which may be symbolic links.
+func (store *Store) measureMountDepth(directory string) (rows.Number, error) {
+	var child fileID
+	for depth := rows.Number(0); ; depth++ {
+		info, err := store.config.DiskFileSystem.Stat(directory + strings.Repeat("/..", int(depth)))
+		if err != nil {
+			return 0, err
+		}
+		current := getFileID(info)
+		if current == (fileID{}) || depth > 0 && (current.device != child.device || current == child) {
+			return depth - 1, nil
+		}
+		child = current
+	}
+}
+
+// addMissingMountDepths gives a depth to the paths at which only a program before format 5 has attached a disk.
+func (store *Store) addMissingMountDepths() error {
+	return store.updateIndex(func(update *indexUpdate) {
+		for _, row := range store.getDiskRows() {
+			if key := makeMountDepthKey(row.Directory); !row.IsOnRootFileSystem && !update.GetRow(key, new(rows.Number)) {
+				update.SetRow(key, rows.Number(mountPointDepth))
+			}
+		}
+	})
+}
+
+// checkMounted fails if directory is in a mount point that lacks its disk, by the last disk at this path or by the fstab file.
+func (store *Store) checkMounted(directory string) error {
+	depth, err := store.measureMountDepth(directory)
+	if err != nil {
+		return err
+	}
+	var previousDepth rows.Number
+	isKnown, err := rows.Get(store.index, makeMountDepthKey(directory), &previousDepth)
+	if err != nil {
+		return err
+	}
+	if isKnown && depth > previousDepth {
+		return fmt.Errorf("no file system is mounted at %q, unlike with the previous disk at this path: mount a disk there",
+			filepath.Join(directory, strings.Repeat("../", int(previousDepth))))
+	}
+	return checkFstab(cmp.Or(store.config.FstabPath, "/etc/fstab"), directory)
+}
+
+// checkFstab fails if the file at fstabPath has a mount point that contains directory and is not mounted. An unreadable file has none.
+func checkFstab(fstabPath, directory string) error {
+	resolved, _ := filepath.EvalSymlinks(directory) // It is empty after an error.
+	content, _ := os.ReadFile(fstabPath)
+	for line := range strings.Lines(string(content)) {
+		fields := strings.Fields(line)
+		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") {
+			continue
+		}
+		target, _ := strconv.Unquote(`"` + fields[1] + `"`) // It has octal escapes.
+		// The target is not resolved, because an unrelated mount may block that.
+		if prefix := filepath.Clean(target) + "/"; !strings.HasPrefix(directory, prefix) && !strings.HasPrefix(resolved, prefix) {
+			continue
+		}
+		if isMounted, err := mountinfo.Mounted(target); err == nil && !isMounted {
+			return fmt.Errorf("no file system is mounted at %q, which %s lists: mount a disk there", target, fstabPath)
+		}
+	}
+	return nil
+}
