@@ -46,7 +46,7 @@ A shot of mode 0755 in a show of mode 0750 is private. Its snapshot in a public 
 | Only the policy's user may enter | Artists could not restore their own files. |
 | The seal replaces the top directory's permissions, and a restore takes those of the manifest (chosen) | A random test compares it with the real check, ACLs included. |
 
-A sealed tree is cached for good, so a later `chmod` of the source cannot reach it. A snapshot directory inside the tree has no such gap.
+A later `chmod` of the source reaches it through the lease on its root: see [partial-snapshots.md](partial-snapshots.md).
 
 ## Figures
 

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/lab/sim"
 	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
+	"github.com/guhl-pictures/roamfs/internal/protocol/sealedtree"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
@@ -110,18 +110,15 @@ func TestProtectedShotIsRecoveredAfterItsMoveAndTheLossOfItsSite(t *testing.T) {
 	harness.RequireNoError(t, removeSite(t, cluster, "london"))
 	output, err := operator.RunJSON[struct{ Repair repairOutput }](t.Context(), harness.Program, "fsck", tokyo(""), "--repair")
 	harness.RequireNoError(t, err)
-	snapshots, err := filepath.Glob(tokyo("snapshots/*"))
-	snapshots = slices.DeleteFunc(snapshots, func(path string) bool {
-		return slices.Contains(output.Repair.Incomplete, "/snapshots/"+filepath.Base(path))
-	})
-	if err != nil || len(snapshots) == 0 {
-		t.Fatalf("the repair %+v has left the snapshots %q, with the error %v", output.Repair, snapshots, err)
+	snapshots := output.Repair.PreLossSnapshots
+	if len(snapshots) != 1 {
+		t.Fatalf("the repair %+v names the snapshots %q, expected one", output.Repair, snapshots)
 	}
 	if _, err := os.Stat(tokyo("show/sh011")); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("the lost shot gives %v, expected ENOENT", err)
 	}
 	harness.RequireNoError(t, os.MkdirAll(tokyo("show"), 0o755))
-	cluster.RunCommand("restore", snapshots[len(snapshots)-1], tokyo("show/sh011"))
+	cluster.RunCommand("restore", tokyo(snapshots[0]), tokyo("show/sh011"))
 	for _, name := range farm.listSavedBefore(*reported.RecoveryPoint, "") {
 		harness.RequireNoError(t, harness.CheckContent(tokyo("show/sh011/frames/"+name), buildFrame(name)))
 	}
@@ -151,7 +148,8 @@ func TestProtectionChecksRightsAndReportsItsState(t *testing.T) {
 	getPath := func(path string) string { return cluster.GetPath("vancouver-1", path) }
 	shot, snapshots := getPath("show/<b>shot\n"), getPath("snapshots")
 	harness.RequireNoError(t, errors.Join(
-		os.MkdirAll(shot+"/.roamfs-restore-123", 0o755), os.WriteFile(shot+"/scene", []byte("scene"), 0o644), os.Mkdir(snapshots, 0o755), os.Mkdir(getPath("own"), 0o755),
+		os.MkdirAll(shot+"/.roamfs-restore-123", 0o755), syscall.Setxattr(shot+"/.roamfs-restore-123", sealedtree.StagingXattr, nil, 0),
+		os.WriteFile(shot+"/scene", []byte("scene"), 0o644), os.Mkdir(snapshots, 0o755), os.Mkdir(getPath("own"), 0o755),
 		os.Chown(getPath("show"), 0, memberID), os.Chmod(getPath("show"), 0o750), os.Chown(shot, memberID, memberID), os.Chown(getPath("own"), memberID, memberID),
 	))
 	requireRefusal := func(id uint32, cause string, arguments ...string) {
@@ -210,4 +208,38 @@ func TestProtectionChecksRightsAndReportsItsState(t *testing.T) {
 	})
 	address := startServer(t, exec.Command(program, "dashboard", snapshots), findURL)
 	expectResponse(t, "GET", address+"status.json", http.StatusOK, `"late":true`)
+}
+
+func TestScheduledSnapshotsListOmissionsAndFollowAChmod(t *testing.T) {
+	const ownerID, otherID = 1001, 1002
+	if os.Geteuid() != 0 {
+		t.Skip("changing the user needs root")
+	}
+	cluster, program := harness.StartCluster(t, buildTopology(1, 1)), string(harness.Program)
+	harness.RequireNoError(t, errors.Join(os.Chmod(string(cluster.Directory), 0o755), os.Chmod(filepath.Dir(program), 0o755)))
+	shot, snapshots := cluster.GetPath("vancouver-1", "shot"), cluster.GetPath("vancouver-1", "snapshots")
+	writeTreeFiles(t, shot, "saved", "a/private", "a/public", ".roamfs-restore-2027/notes")
+	harness.RequireNoError(t, errors.Join(os.Mkdir(snapshots, 0o755), os.Chown(snapshots, ownerID, ownerID), os.Chown(shot, ownerID, ownerID), os.Chmod(shot+"/a/private", 0o600)))
+	if output, err := runProgramAsUser(ownerID, program, "protect", shot, "--into", snapshots, "--every", "10s"); err != nil {
+		t.Fatalf("protect failed with %v: %s", err, output)
+	}
+	status := waitForProtection(t, cluster, "vancouver-1", func(protection admin.Protection) bool { return protection.NewestSnapshot != "" })
+	if len(status.Omissions) != 1 || status.Omissions[0] != (admin.Omission{Path: "a/private", Cause: "unreadable"}) || status.RecoveryPoint != nil {
+		t.Errorf("the status is %+v, expected the omission of a/private and no recovery point", status)
+	}
+	snapshot := snapshots + "/" + status.NewestSnapshot
+	if output, err := runProgramAsUser(otherID, "cat", snapshot+"/a/public", snapshot+"/.roamfs-restore-2027/notes"); err != nil || output != "savedsaved" {
+		t.Errorf("another user reads %q with the error %v, expected both files", output, err)
+	}
+	harness.RequireNoError(t, os.Chmod(shot, 0o700))
+	harness.WaitUntil(t, "the earlier snapshot excludes that user", func() error {
+		if output, _ := runProgramAsUser(otherID, "cat", snapshot+"/a/public"); !strings.Contains(output, "ermission denied") {
+			return fmt.Errorf("cat prints %q", output)
+		}
+		return nil
+	})
+	if output, err := runProgramAsUser(ownerID, "cat", snapshot+"/a/public"); err != nil {
+		t.Errorf("the owner reads %q with the error %v", output, err)
+	}
+	cluster.RequireCleanAudit("vancouver-1")
 }

@@ -22,6 +22,7 @@ import (
 
 // repairOutput is the field repair of "fsck --repair --json".
 type repairOutput struct {
+	PreLossSnapshots                                         []string `json:"pre_loss_snapshots"`
 	Lost, Restored, Rebuilt, Reclaimed, Relinked, Incomplete []string
 }
 

@@ -129,6 +129,9 @@ func writeProtections(table io.Writer, protections []admin.Protection) {
 		if protection.Failure != "" {
 			state += ": " + protection.Failure
 		}
+		if len(protection.PreLossSnapshots) > 0 {
+			state += fmt.Sprintf("; keeps %q from before the removal of a site", protection.PreLossSnapshots)
+		}
 		fmt.Fprintf(table, "%q\t%s\t%s\t%d\t%s\t%s\t%s\t%s\n", protection.Path, protection.Owner, formatSeconds(protection.IntervalSeconds),
 			protection.SnapshotCount, cmp.Or(strings.Join(protection.CopySites, ","), "no other site"), recoveryPoint, age, state)
 	}

@@ -16,7 +16,7 @@ check_mutant pointer-epoch-check RandomRuns 'stored pointer|is deleted|stuck tas
   protocol/shard/repair.go 'stored != nil && stored.Epoch < move.Epoch' 'stored != nil'
 
 check_mutant expiry-of-newest-complete ProtectedTreeSurvives 'expiry has removed' \
-  protocol/sealedtree/retention.go 'index < completeIndex ||' 'index <= completeIndex ||'
+  protocol/sealedtree/retention.go 'case !class.gaps.IsWithin(earlier.gaps) ||' 'case false ||'
 
 check_mutant completeness-of-copy ProtectedTreeSurvives 'is reported as complete|has the tree|no site has' \
   protocol/state/protection.go 'seal.GetCompleteSites() & remainingSites' 'seal.GetCopySites() & remainingSites'

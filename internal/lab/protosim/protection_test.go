@@ -24,8 +24,12 @@ type protectedFixture struct {
 	marks map[uint64]*pb.ScheduledSnapshot
 	// newestReported is the newest snapshot that any schedule has reported as complete.
 	newestReported uint64
+	status         *pb.ProtectionStatus
 	removalCount   int
 	isStopped      bool
+	// A schedule calls these, unless they are nil.
+	beforeSnapshot func(runner *mount)
+	beforeMutation func(*pb.Mutation)
 }
 
 // scheduleCluster is the sealedtree.ScheduleCluster of one schedule.
@@ -45,7 +49,19 @@ func (cluster scheduleCluster) ReadDirectory(id uint64, listsEntries bool) (*pb.
 	return result.inode, result.entries, nil
 }
 
+func (cluster scheduleCluster) GetRemovedSites() (siteMask uint32) {
+	for _, site := range cluster.sim.lostSites {
+		if site.isRemoved {
+			siteMask |= 1 << site.number
+		}
+	}
+	return siteMask
+}
+
 func (cluster scheduleCluster) TakeSnapshot(options sealedtree.SealOptions) error {
+	if hook := cluster.fixture.beforeSnapshot; hook != nil {
+		hook(cluster.mount)
+	}
 	cluster.source, cluster.snapshotTick = options.Source, cluster.sim.takeTick()
 	_, err := sealedtree.Seal(cluster, options)
 	return err
@@ -54,6 +70,9 @@ func (cluster scheduleCluster) TakeSnapshot(options sealedtree.SealOptions) erro
 func (cluster scheduleCluster) Mutate(mutation *pb.Mutation) (*pb.Reply, error) {
 	if cluster.maxStall > 0 && !cluster.isCrashed {
 		cluster.scheduler.Sleep(cluster.sim.drawDuration(cluster.maxStall))
+	}
+	if hook := cluster.fixture.beforeMutation; hook != nil {
+		hook(mutation)
 	}
 	if publish := mutation.GetPublish(); publish.GetSeal() != nil {
 		cluster.fixture.marks[publish.Draft] = publish.Seal.Scheduled
@@ -93,9 +112,13 @@ func (fixture *protectedFixture) startSchedule(runner *mount, maxStall time.Dura
 // recordStatus checks that a snapshot which is reported as complete has each extent at two sites.
 func (fixture *protectedFixture) recordStatus(status *pb.ProtectionStatus) {
 	sim := fixture.sim
+	fixture.status = status
 	for _, root := range sim.model.sealedRoots {
 		if mark := fixture.marks[root]; mark == nil || mark.StartTimeNs != status.RecoveryPointNs || !sim.model.isLinked(root) {
 			continue
+		}
+		if count := fixture.marks[root].OmissionCount; count > 0 {
+			sim.reportViolation("%s is reported as complete, and omits %d names", fragment.Format(root), count)
 		}
 		if fixture.newestReported == 0 || fixture.marks[root].Order > fixture.marks[fixture.newestReported].Order {
 			fixture.newestReported = root

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -32,6 +33,7 @@ type treeModel struct {
 type sealedModel struct {
 	description string
 	extents     []*pb.Extent
+	isScheduled bool
 }
 
 func newTreeModel() treeModel {
@@ -73,10 +75,11 @@ func describeNode(mode uint32, size uint64, records []record, children []string)
 
 // describeTree returns the names, modes and content at and below id.
 func (model *model) describeTree(id uint64) string {
-	return model.describeTreeAt(id, model.sim.lastTick)
+	return model.describeTreeAt(id, model.sim.lastTick, ".", nil)
 }
 
-func (model *model) describeTreeAt(id, tick uint64) string {
+// describeTreeAt takes the path of id. With mark, it leaves out what a scheduled snapshot with that may.
+func (model *model) describeTreeAt(id, tick uint64, treePath string, mark *pb.ScheduledSnapshot) string {
 	if tree := model.sealed[id]; tree != nil {
 		return tree.description
 	}
@@ -85,20 +88,24 @@ func (model *model) describeTreeAt(id, tick uint64) string {
 	state := history[max(nextIndex-1, 0)]
 	var children []string
 	for _, name := range slices.Sorted(maps.Keys(state.entries)) {
-		children = append(children, name+model.describeTreeAt(state.entries[name], tick))
+		child, childPath := state.entries[name], path.Join(treePath, name)
+		isOmitted := slices.ContainsFunc(mark.GetOmissions(), func(omission *pb.Omission) bool { return string(omission.Path) == childPath })
+		if !isOmitted && (mark == nil || model.sealed[child] == nil || !model.sealed[child].isScheduled) {
+			children = append(children, name+model.describeTreeAt(child, tick, childPath, mark))
+		}
 	}
 	return describeNode(state.mode, state.size, state.records, children)
 }
 
 // hasHadDescription reports whether source had description at any instant from firstTick on.
-func (model *model) hasHadDescription(source uint64, description string, firstTick uint64) bool {
+func (model *model) hasHadDescription(source uint64, description string, firstTick uint64, mark *pb.ScheduledSnapshot) bool {
 	ticks := map[uint64]bool{firstTick: true}
 	for _, changed := range model.fragments {
 		for _, state := range changed.history {
 			ticks[max(state.tick, firstTick)] = true
 		}
 	}
-	return slices.ContainsFunc(slices.Sorted(maps.Keys(ticks)), func(tick uint64) bool { return model.describeTreeAt(source, tick) == description })
+	return slices.ContainsFunc(slices.Sorted(maps.Keys(ticks)), func(tick uint64) bool { return model.describeTreeAt(source, tick, ".", mark) == description })
 }
 
 func (model *model) describeManifest(tree *sealedtree.Tree, id uint64) string {
@@ -120,17 +127,22 @@ func (sim *simulation) requireSuccess(err error) {
 // applyPublish checks that the new tree is its source at this instant or, if snapshotTick is not 0, at one instant since.
 func (model *model) applyPublish(publish *pb.Publish, source, snapshotTick uint64) {
 	draft, replaced := publish.Draft, publish.Replaced
+	if publish.IncompleteSites != 0 { // It cancels the copies of replaced.
+		source = replaced
+	}
 	if publish.Seal != nil {
-		tree, err := sealedtree.Load(&pb.Inode{Id: draft, Seal: publish.Seal}, nil)
+		unguarded := publish.Seal.CloneVT()
+		unguarded.Guard = nil
+		tree, err := sealedtree.Load(&pb.Inode{Id: draft, Seal: unguarded}, nil)
 		model.sim.requireSuccess(err)
 		extents, err := tree.ListExtents()
 		model.sim.requireSuccess(err)
-		model.sealed[draft], model.sealedRoots = &sealedModel{model.describeManifest(tree, draft), extents}, append(model.sealedRoots, draft)
+		model.sealed[draft], model.sealedRoots = &sealedModel{model.describeManifest(tree, draft), extents, publish.Seal.Scheduled != nil}, append(model.sealedRoots, draft)
 	}
 	if draft != 0 {
 		switch actual, expected := model.describeTree(draft), model.describeTree(source); {
 		case actual == expected:
-		case snapshotTick != 0 && model.hasHadDescription(source, actual, snapshotTick):
+		case snapshotTick != 0 && model.hasHadDescription(source, actual, snapshotTick, publish.Seal.GetScheduled()):
 			model.sim.counts["snapshot of a source that has changed since"]++
 		default:
 			model.sim.reportViolation("the published tree %s differs from its source %s", actual, expected)
@@ -143,7 +155,7 @@ func (model *model) applyPublish(publish *pb.Publish, source, snapshotTick uint6
 		}
 		delete(model.isDetached, draft)
 	}
-	if publish.Seal != nil && replaced != 0 {
+	if publish.Seal != nil && replaced != 0 && publish.IncompleteSites == 0 {
 		for _, id := range model.listSubtree(replaced) {
 			if tree := model.sealed[id]; tree != nil && model.sim.getSeal(id).GetCopySites() != 0 {
 				model.sim.reportViolation("%s has absorbed %s, which has copies", fragment.Format(draft), fragment.Format(id))

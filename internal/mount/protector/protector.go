@@ -29,9 +29,10 @@ import (
 )
 
 const (
-	// maxConcurrentSnapshots bounds the memory of a node, which has each tree in memory while it takes the snapshot.
-	maxConcurrentSnapshots = 2
-	volumeCacheBytes       = 32 << 20
+	// These bound the memory of a node, which has each tree in memory while it takes the snapshot.
+	maxLargeSnapshotCount = 2
+	maxSmallSnapshotCount = 8
+	volumeCacheBytes      = 32 << 20
 	// closeTimeout bounds the release of a volume's leases, which otherwise expire.
 	closeTimeout = time.Second
 )
@@ -40,7 +41,7 @@ const (
 type Protector struct {
 	connect       func() (*session.Connection, error)
 	logger        *slog.Logger
-	snapshotSlots *semaphore.Weighted
+	snapshotSlots volume.SnapshotSlots
 	goroutines    sync.WaitGroup
 
 	mutex      sync.Mutex
@@ -62,7 +63,8 @@ type worker struct {
 func New(config *cluster.Config, credentials *pki.Credentials, logger *slog.Logger) *Protector {
 	return &Protector{
 		connect: func() (*session.Connection, error) { return session.ConnectAsNode(config, credentials, logger) },
-		logger:  logger, snapshotSlots: semaphore.NewWeighted(maxConcurrentSnapshots), workers: map[uint64]*worker{},
+		logger:  logger, workers: map[uint64]*worker{},
+		snapshotSlots: volume.SnapshotSlots{Small: semaphore.NewWeighted(maxSmallSnapshotCount), Large: semaphore.NewWeighted(maxLargeSnapshotCount)},
 	}
 }
 

@@ -77,19 +77,26 @@ func (volume *Volume) Protect(ctx context.Context, caller *pb.Credentials, direc
 	return err
 }
 
+// SnapshotSlots bounds the trees that a process has in memory. A small tree never waits for a large one.
+type SnapshotSlots struct{ Small, Large *semaphore.Weighted }
+
 // RunScheduleStep calls schedule.RunStep. A snapshot takes one of snapshotSlots.
-func (volume *Volume) RunScheduleStep(ctx context.Context, schedule *sealedtree.Schedule, snapshotSlots *semaphore.Weighted) (delay time.Duration, err error) {
+func (volume *Volume) RunScheduleStep(ctx context.Context, schedule *sealedtree.Schedule, snapshotSlots SnapshotSlots) (delay time.Duration, err error) {
 	return schedule.RunStep(scheduleCluster{&treeCluster{volume: volume, ctx: ctx}, snapshotSlots})
 }
 
 // scheduleCluster implements sealedtree.ScheduleCluster for one step.
 type scheduleCluster struct {
 	*treeCluster
-	snapshotSlots *semaphore.Weighted
+	snapshotSlots SnapshotSlots
 }
 
 func (scheduleCluster) Now() clock.Instant { return clock.Now() }
 func (scheduleCluster) GetWallTime() int64 { return clock.GetWallTime().UnixNano() }
+
+func (cluster scheduleCluster) GetRemovedSites() uint32 {
+	return cluster.volume.config.Connection.GetConfig().GetRemovedSiteMask()
+}
 
 func (cluster scheduleCluster) ReadDirectory(id uint64, listsEntries bool) (*pb.Inode, []*pb.Entry, error) {
 	view, err := cluster.volume.session.Read(cluster.ctx, id, session.Query{List: listsEntries, IsWalk: !listsEntries, IsExact: true})
@@ -97,10 +104,14 @@ func (cluster scheduleCluster) ReadDirectory(id uint64, listsEntries bool) (*pb.
 }
 
 func (cluster scheduleCluster) TakeSnapshot(options sealedtree.SealOptions) error {
-	if cluster.snapshotSlots.Acquire(cluster.ctx, 1) != nil {
+	slots := cluster.snapshotSlots.Large
+	if options.MaxNodeCount != 0 {
+		slots = cluster.snapshotSlots.Small
+	}
+	if slots.Acquire(cluster.ctx, 1) != nil {
 		return session.NewInterruptError(cluster.ctx)
 	}
-	defer cluster.snapshotSlots.Release(1)
+	defer slots.Release(1)
 	_, err := cluster.sealWithTimeout(options, scheduledSnapshotTimeout)
 	return err
 }

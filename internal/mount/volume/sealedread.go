@@ -57,8 +57,33 @@ func (cache *treeCache) addTree(tree *sealedtree.Tree, maxBytes int) {
 	}
 }
 
-// loadTree returns the manifest of a sealed root. It needs the root's owner or a copy at this site, unless it is cached.
+// loadTree is loadManifest with the current permissions of the top directory.
 func (volume *Volume) loadTree(ctx context.Context, root uint64) (*sealedtree.Tree, error) {
+	tree, err := volume.loadManifest(ctx, root)
+	if err != nil || !tree.MayChangeGuard() {
+		return tree, err
+	}
+	switch view, err := volume.session.Read(ctx, root, session.Query{IsExact: true}); {
+	case errors.Is(err, syscall.ESTALE): // What is cached of a deleted tree stays readable.
+		return tree, nil
+	case err != nil:
+		return nil, err
+	default:
+		return volume.updateGuard(tree, view.Inode), nil
+	}
+}
+
+// updateGuard caches the result of tree.UpdateGuard.
+func (volume *Volume) updateGuard(tree *sealedtree.Tree, root *pb.Inode) *sealedtree.Tree {
+	updated := tree.UpdateGuard(root)
+	if updated != tree {
+		volume.trees.addTree(updated, volume.config.MetadataCacheBytes)
+	}
+	return updated
+}
+
+// loadManifest returns the manifest of a sealed root. It needs the root's owner or a copy at this site, unless it is cached.
+func (volume *Volume) loadManifest(ctx context.Context, root uint64) (*sealedtree.Tree, error) {
 	if tree := volume.trees.findTree(root); tree != nil {
 		return tree, nil
 	}
@@ -127,7 +152,7 @@ func (volume *Volume) readView(ctx context.Context, id uint64, query session.Que
 			return session.View{}, err
 		}
 	}
-	load := volume.loadTree
+	load := volume.loadManifest
 	if id == root && query.Name == "" && !query.List {
 		load = volume.loadTop
 	}
@@ -141,7 +166,7 @@ func (volume *Volume) readView(ctx context.Context, id uint64, query session.Que
 // loadTop returns a tree that has at least the attributes of root. "ls -l" of many snapshots must not fetch their manifests.
 func (volume *Volume) loadTop(ctx context.Context, root uint64) (*sealedtree.Tree, error) {
 	if tree := volume.trees.findTree(root); tree != nil {
-		return tree, nil
+		return volume.loadTree(ctx, root)
 	}
 	view, err := volume.session.Read(ctx, root, session.Query{IsExact: true})
 	if err != nil {
@@ -161,6 +186,13 @@ func (volume *Volume) peekView(id uint64, query session.Query) (view session.Vie
 	tree := volume.trees.findTree(fragment.GetSealedRoot(id))
 	if tree == nil {
 		return session.View{}, false
+	}
+	if id == tree.Root.Id && tree.MayChangeGuard() && query.Name == "" {
+		root, isLeased := volume.session.Peek(id, session.Query{IsExact: true})
+		if !isLeased {
+			return session.View{}, false
+		}
+		tree = volume.updateGuard(tree, root.Inode)
 	}
 	view, err := volume.viewSealedNode(tree, id, query)
 	return view, err == nil

@@ -30,6 +30,9 @@ type builder struct {
 	extentOrigins map[fragment.ExtentID]uint32
 	// captured is the source of a snapshot.
 	captured map[uint64]*capturedFragment
+	// mark and guard are those of the pb.Seal.
+	mark  *pb.ScheduledSnapshot
+	guard *pb.AccessGuard
 
 	// mutex is not held during a call of cluster.
 	mutex sync.Mutex
@@ -53,6 +56,8 @@ type builtNode struct {
 	selected selection
 	// hasRemovedExtents states that the source names a removed site for some of its extents.
 	hasRemovedExtents bool
+	// omission, without a path, is set if the tree leaves the node out.
+	omission *pb.Omission
 }
 
 // formatPath returns the path of node within the tree.
@@ -86,6 +91,7 @@ func (build *builder) walkTree() error {
 			return err
 		}
 	}
+	build.removeOmittedNodes()
 	// The first freeze of a file knew only one of its directories.
 	linked := slices.DeleteFunc(slices.Clone(build.nodes), func(node *builtNode) bool {
 		return !build.options.IsInPlace || fragment.IsSealed(node.source) || len(node.links) < 2
@@ -134,9 +140,10 @@ func (build *builder) addCapturedNodes(nodes []*builtNode) error {
 	for _, node := range nodes {
 		captured := build.captured[node.source]
 		if captured.node == nil {
-			return build.explainRefusal(node, captured.errno)
-		}
-		if err := build.fillNode(node, captured.node); err != nil {
+			if err := build.omitNode(node, captured.errno); err != nil {
+				return build.explainRefusal(node, captured.errno)
+			}
+		} else if err := build.fillNode(node, captured.node); err != nil {
 			return err
 		}
 	}
@@ -207,7 +214,12 @@ func convertGrant(grant *pb.Grant) *pb.SealedNode {
 func (build *builder) addSealedNodes(nodes []*builtNode) error {
 	tree, err := build.cluster.LoadTree(fragment.GetSealedRoot(nodes[0].source))
 	if err != nil {
-		return sourceLoss{fmt.Errorf("%q: %w", build.formatPath(nodes[0]), err)}
+		for _, node := range nodes {
+			if build.omitNode(node, err) != nil {
+				return sourceLoss{fmt.Errorf("%q: %w", build.formatPath(node), err)}
+			}
+		}
+		return nil
 	}
 	permit := permission.NewSubtreeCheck(build.options.Caller, permission.Read)
 	for _, node := range nodes {
@@ -219,6 +231,9 @@ func (build *builder) addSealedNodes(nodes []*builtNode) error {
 			stored, err = tree.decodeUnguarded(node.source)
 		}
 		if err != nil {
+			if build.omitNode(node, err) == nil {
+				continue
+			}
 			return fmt.Errorf("%q: %w", build.formatPath(node), err)
 		}
 		if build.options.IsInPlace && node.source == tree.Root.Id { // It must get no copy before it is absorbed.
@@ -254,7 +269,7 @@ func (build *builder) fillNode(node *builtNode, source *pb.SealedNode) error {
 		removePrivileges(node.Inode, true, true)
 	}
 	if !build.options.IsInPlace && !build.options.isStaged() {
-		removeEntries(node.SealedNode, isStagingDirectory)
+		removeEntries(node.SealedNode, build.isStagingDirectory)
 	}
 	node.selected.filterEntries(node.SealedNode)
 	return build.addChildren(node)
@@ -263,7 +278,7 @@ func (build *builder) fillNode(node *builtNode, source *pb.SealedNode) error {
 func (build *builder) addChildren(node *builtNode) error {
 	build.mutex.Lock()
 	defer build.mutex.Unlock()
-	if len(build.nodes)+len(node.Entries) > fragment.MaxSealedNodeCount {
+	if len(build.nodes)+len(node.Entries) > build.options.getMaxNodeCount() {
 		return errTooManyNodes
 	}
 	for _, entry := range node.Entries {

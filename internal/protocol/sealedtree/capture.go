@@ -21,6 +21,21 @@ const (
 	firstPause = 600 * time.Millisecond
 	// maxPauseCount ends the capture of a tree that no pause makes quiet, after 5 minutes or more.
 	maxPauseCount = 44
+	// A scheduled snapshot, for whose slot others wait, has wholePauseCount pauses, and then one for each further busyLevel.
+	wholePauseCount = 3
+	// unreachableBatchLength divides a batch after a failure, because each unreachable fragment takes a search.
+	unreachableBatchLength = 16
+)
+
+// busyLevel selects what a capture leaves out in order to finish.
+type busyLevel int
+
+const (
+	omitsNothing busyLevel = iota
+	// omitsNewDirectories ends the descent into new levels, each of which takes a round trip and is not paused until then.
+	omitsNewDirectories
+	// omitsChangedFiles also leaves out the new and the changed files, so only the changes of directories need another round.
+	omitsChangedFiles
 )
 
 var errKeepsChanging = fmt.Errorf("the tree changes faster than it can be read, even while its changes are paused: %w", syscall.ETIMEDOUT)
@@ -32,10 +47,11 @@ var errKeepsChanging = fmt.Errorf("the tree changes faster than it can be read, 
 // fragments together are the tree at that instant. To reach such a round in a busy tree, it pauses the changes.
 type capture struct {
 	cluster Cluster
-	caller  *pb.Credentials
+	options SealOptions
 	draft   uint64
 	packer  *packer
-	// pauseNumber and pause go with each request. They change only between rounds.
+	// pauseNumber and pause go with each request. They and busyLevel change only between rounds.
+	busyLevel   busyLevel
 	pauseNumber uint32
 	pause       time.Duration
 
@@ -69,26 +85,34 @@ type watchedShard struct {
 	logPosition uint64
 }
 
-// captureTree returns the fragments at and below source, and some that have left the tree.
-func captureTree(cluster Cluster, caller *pb.Credentials, draft, source uint64, packer *packer) (map[uint64]*capturedFragment, error) {
+// captureTree returns the fragments at and below options.Source, and some that have left the tree.
+func captureTree(cluster Cluster, options SealOptions, draft uint64, packer *packer) (map[uint64]*capturedFragment, error) {
 	reader := &capture{
-		cluster: cluster, caller: caller, draft: draft, packer: packer,
+		cluster: cluster, options: options, draft: draft, packer: packer,
 		fragments: map[uint64]*capturedFragment{}, unread: map[uint64]bool{}, watches: map[watchKey]*watchedShard{},
 	}
-	reader.addChildLocked(source)
+	pauseLimit := maxPauseCount
+	if options.scheduled != nil {
+		pauseLimit = wholePauseCount + int(omitsChangedFiles)
+	}
+	reader.addChildLocked(options.Source)
 	err := reader.readUnread()
-	for pause, pauseCount := firstPause, 0; err == nil; pause, pauseCount = min(2*pause, fragment.MaxSnapshotPause), pauseCount+1 {
-		if pauseCount == maxPauseCount {
-			return nil, errKeepsChanging
-		}
+	for pause, pauseCount := firstPause, 1; err == nil; pause, pauseCount = min(2*pause, fragment.MaxSnapshotPause), pauseCount+1 {
 		for range maxUnpausedRounds {
 			if err := reader.runRound(); err != nil || !reader.hasChanged {
 				return reader.fragments, err
 			}
 		}
-		if err = reader.runPausedRounds(pause); err == nil && !reader.hasChanged {
+		if options.omissions != nil && pauseCount > wholePauseCount {
+			reader.busyLevel++
+		}
+		switch err = reader.runPausedRounds(pause); {
+		case err != nil:
+		case !reader.hasChanged:
 			return reader.fragments, nil
-		} else if err == nil {
+		case pauseCount == pauseLimit:
+			err = errKeepsChanging
+		default:
 			err = cluster.Sleep(2 * pause) // The writers get two thirds of the time.
 		}
 	}
@@ -131,7 +155,7 @@ func (reader *capture) callShard(id uint64, request *pb.CaptureTree) (*pb.Reply,
 		class = pb.Class_CLASS_DEMAND
 	}
 	request.Draft, request.PauseNumber, request.PauseNs = reader.draft, reader.pauseNumber, int64(reader.pause)
-	return callTree(reader.cluster, id, class, &pb.TreeRequest{Credentials: reader.caller, Kind: &pb.TreeRequest_Capture{Capture: request}})
+	return callTree(reader.cluster, id, class, &pb.TreeRequest{Credentials: reader.options.Caller, Kind: &pb.TreeRequest_Capture{Capture: request}})
 }
 
 func (reader *capture) callCheck(watch *watchedShard) (*pb.Reply, error) {
@@ -142,20 +166,40 @@ func (reader *capture) callCheck(watch *watchedShard) (*pb.Reply, error) {
 
 func (reader *capture) checkWatch(watch *watchedShard) error {
 	reply, err := reader.callCheck(watch)
-	if err != nil {
+	if err != nil && !reader.options.omissions.isOmittedAsUnreachable(err) {
 		return err
 	}
-	capture := reply.Tree.GetCapture()
+	capture := reply.GetTree().GetCapture()
 	if capture == nil {
 		reader.forgetWatch(watch)
 		return nil
 	}
+	hasChanged := capture.GetLogPosition() != watch.logPosition
+	if reader.busyLevel == omitsChangedFiles {
+		hasChanged = reader.omitChangedFiles(reply)
+	}
 	reader.mutex.Lock()
-	reader.hasChanged = reader.hasChanged || capture.GetLogPosition() != watch.logPosition
+	reader.hasChanged = reader.hasChanged || hasChanged
 	reader.hasPauseEnded = reader.hasPauseEnded || !capture.GetIsPaused()
 	watch.logPosition = capture.GetLogPosition()
 	reader.mutex.Unlock()
 	return reader.storeReply(watch.routingID, reply)
+}
+
+// omitChangedFiles removes the files from the reply to a check, and reports whether that has a directory.
+func (reader *capture) omitChangedFiles(reply *pb.Reply) (hasDirectory bool) {
+	omitFile := func(id uint64) bool {
+		if !fragment.IsDirectory(id) {
+			reader.storeFragment(id, &capturedFragment{errno: syscall.EBUSY})
+		}
+		hasDirectory = hasDirectory || fragment.IsDirectory(id)
+		return !fragment.IsDirectory(id)
+	}
+	capture := reply.Tree.Capture
+	reply.Fragments = slices.DeleteFunc(reply.Fragments, omitFile)
+	reply.Grants = slices.DeleteFunc(reply.Grants, func(grant *pb.Grant) bool { return omitFile(grant.Inode.Id) })
+	capture.Refusals = slices.DeleteFunc(capture.Refusals, func(refusal *pb.CaptureRefusal) bool { return omitFile(refusal.Fragment) })
+	return hasDirectory
 }
 
 // forgetWatch follows the loss of a watch, as in a failover. Nothing says which of its fragments have changed.
@@ -174,7 +218,7 @@ func (reader *capture) forgetWatch(watch *watchedShard) {
 // readUnread reads one level of new fragments at a time.
 func (reader *capture) readUnread() error {
 	for len(reader.unread) > 0 {
-		if len(reader.fragments) > fragment.MaxSealedNodeCount {
+		if len(reader.fragments) > reader.options.getMaxNodeCount() {
 			return errTooManyNodes
 		}
 		batches := batchByKey(slices.Sorted(maps.Keys(reader.unread)), func(id uint64) uint64 { return uint64(fragment.GetShard(id)) })
@@ -198,6 +242,10 @@ func (reader *capture) readBatch(ids []uint64) error {
 			reader.storeFragment(ids[0], &capturedFragment{errno: syscall.ESTALE})
 			ids = ids[1:]
 			continue
+		} else if reader.options.omissions.isOmittedAsUnreachable(err) && ids[0] != reader.options.Source {
+			reader.storeFragment(ids[0], &capturedFragment{errno: syscall.EHOSTUNREACH})
+			batches := slices.Collect(slices.Chunk(ids[1:], unreachableBatchLength))
+			return reader.cluster.RunAll(len(batches), max(len(batches), 1), func(index int) error { return reader.readBatch(batches[index]) })
 		} else if err != nil {
 			return err
 		}
@@ -250,7 +298,11 @@ func (reader *capture) storeFragment(id uint64, captured *capturedFragment) {
 
 // addChildLocked skips a sealed tree, which cannot change.
 func (reader *capture) addChildLocked(id uint64) {
-	if _, isKnown := reader.fragments[id]; !isKnown && !fragment.IsSealed(id) {
+	switch _, isKnown := reader.fragments[id]; {
+	case isKnown || fragment.IsSealed(id):
+	case reader.busyLevel == omitsChangedFiles || reader.busyLevel == omitsNewDirectories && fragment.IsDirectory(id):
+		reader.fragments[id] = &capturedFragment{errno: syscall.EBUSY}
+	default:
 		reader.fragments[id], reader.unread[id] = nil, true
 	}
 }

@@ -18,11 +18,25 @@ var ErrSingleSite = fmt.Errorf("a copy needs a second site, and the cluster has 
 // AddCopies starts copies of the sealed tree root at the sites in the bit set siteMask, and at another site if the
 // tree would not be at two otherwise.
 func AddCopies(cluster Cluster, caller *pb.Credentials, root uint64, siteMask uint32) error {
-	tree, err := loadPermittedTree(cluster, caller, root)
-	if err != nil || siteMask == 0 {
+	if siteMask == 0 {
+		_, err := loadPermittedTree(cluster, caller, root)
 		return err
 	}
-	extents, err := tree.ListExtents()
+	return addCopies(cluster, caller, root, siteMask, false)
+}
+
+// loadExtents returns the extents of root, if caller may unseal it.
+func loadExtents(cluster Cluster, caller *pb.Credentials, root uint64) ([]*pb.Extent, error) {
+	tree, err := loadPermittedTree(cluster, caller, root)
+	if err != nil {
+		return nil, err
+	}
+	return tree.ListExtents()
+}
+
+// addCopies is AddCopies. With checksSpace, it starts no copy unless each fits.
+func addCopies(cluster Cluster, caller *pb.Credentials, root uint64, siteMask uint32, checksSpace bool) error {
+	extents, err := loadExtents(cluster, caller, root)
 	if err != nil {
 		return err
 	}
@@ -41,6 +55,13 @@ func AddCopies(cluster Cluster, caller *pb.Credentials, root uint64, siteMask ui
 	}
 	// A copy is complete when it has no pending reference, so all must exist before it is recorded.
 	siteMask |= copySites &^ existingSites
+	for _, site := range fragment.ListSites(siteMask) {
+		if checksSpace {
+			if err := checkSpace(cluster, extents, root, site); err != nil {
+				return err
+			}
+		}
+	}
 	if err := startCopies(cluster, extents, root, siteMask); err != nil {
 		return err
 	}

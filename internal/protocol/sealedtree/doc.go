@@ -7,6 +7,7 @@
 //   - A directory is frozen before it is listed, and nothing is thawed before the draft is decided, so a
 //     tree that replaces its source is that source at one instant.
 //   - A snapshot is the saved state of its source at one instant of the call. It freezes nothing (see capture).
+//     A scheduled one may lack the names that its mark counts.
 //   - Each extent of a manifest has a reference, and has been staged since, before the tree is published.
 //   - A tree with copies has its root and each extent at two sites, and no other tree absorbs it.
 //   - Between a freeze and the decision, no step waits for a mutation of its own mount.

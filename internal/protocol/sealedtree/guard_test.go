@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -27,11 +28,19 @@ func drawDirectory(random *rand.Rand, id uint64) *pb.Inode {
 
 func TestGuardedSnapshotAdmitsNobodyThatItsSourceDenies(t *testing.T) {
 	random, guardedGrantCount := rand.New(rand.NewPCG(1, 1)), 0
-	for range 5000 {
+	for range 20000 {
 		root := drawDirectory(random, 1)
 		sourcePath, targetPath := []*pb.Inode{drawDirectory(random, 2), drawDirectory(random, 3), drawDirectory(random, 4), root}, []*pb.Inode{drawDirectory(random, 5), root}
-		top, guard := sourcePath[0].CloneVT(), computeGuard(new(pb.Credentials), sourcePath, targetPath)
-		applyGuard(top, guard)
+		top := sourcePath[0].CloneVT()
+		if random.IntN(2) == 0 { // The source has changed since the snapshot.
+			top = drawDirectory(random, 2)
+		}
+		guard := computeGuard(new(pb.Credentials), top, sourcePath, targetPath)
+		unguarded := top.CloneVT()
+		state.ApplyGuard(top, guard)
+		if next := computeGuard(new(pb.Credentials), top, sourcePath, targetPath); next != nil {
+			t.Fatalf("the guard %v is followed by %v for the source %v", guard, next, sourcePath)
+		}
 		for groupMask := range 16 {
 			groups := slices.DeleteFunc([]uint32{10, 11, 12}, func(gid uint32) bool { return groupMask>>(gid-10)&1 == 0 })
 			user := permission.NewCaller(5+uint32(groupMask>>3), 100, groups)
@@ -39,7 +48,7 @@ func TestGuardedSnapshotAdmitsNobodyThatItsSourceDenies(t *testing.T) {
 				mayUse := func(directory *pb.Inode, ancestors []*pb.Inode) bool {
 					return checkSearchable(user, ancestors) == nil && permission.IsGranted(user, access, permission.GetAttributes(directory))
 				}
-				if mayUse(top, targetPath) && !mayUse(sourcePath[0], sourcePath[1:]) {
+				if mayUse(top, targetPath) && (!mayUse(sourcePath[0], sourcePath[1:]) || !mayUse(unguarded, nil)) {
 					t.Fatalf("%v has the access %d to %v, but not to the source %v", user, access, top, sourcePath)
 				}
 				if guard != nil && mayUse(top, targetPath) {

@@ -71,7 +71,7 @@ func (build *builder) findLostFile(searchesAll bool) error {
 	})
 	return build.cluster.RunAll(len(nodes), maxConcurrentReferences, func(index int) error {
 		switch err := addReferences(build.cluster, batchReferences(listNodeExtents(nodes[index].SealedNode), build.draft, 0)); {
-		case err == nil:
+		case err == nil || build.recordLostFile(nodes[index], err):
 			return nil
 		case nodes[index].hasRemovedExtents:
 			return fmt.Errorf("%q had bytes at a removed site; if \"roamfs fsck --repair\" lists it or its sealed tree as incomplete, replace or remove that: %w", build.formatPath(nodes[index]), err)

@@ -20,9 +20,12 @@ const maxRemovalsPerStep = 16
 
 // scheduledSnapshot is a sealed tree in a snapshot directory, as it was last inspected.
 type scheduledSnapshot struct {
-	root uint64
+	root, directory uint64
 	// seal has no manifest. It is nil until an inspection has succeeded.
-	seal                *pb.Seal
+	seal *pb.Seal
+	// top has the permissions that readers see.
+	top                 *pb.Inode
+	version             uint64
 	ownerSite, uid, gid uint32
 }
 
@@ -35,7 +38,16 @@ func (snapshot *scheduledSnapshot) inspectSeal(cluster Cluster) error {
 	if state.IsOrphan(inode) {
 		return syscall.ESTALE
 	}
-	snapshot.seal, snapshot.ownerSite, snapshot.uid, snapshot.gid = inode.Seal, ownerSite, inode.Uid, inode.Gid
+	tree, err := LoadInline(inode)
+	if err != nil {
+		return err
+	}
+	top, err := tree.decodeNode(snapshot.root)
+	if err != nil {
+		return err
+	}
+	snapshot.seal, snapshot.top, snapshot.version = inode.Seal, top.Inode, inode.Version
+	snapshot.ownerSite, snapshot.uid, snapshot.gid = ownerSite, inode.Uid, inode.Gid
 	snapshot.seal.InlineManifest, snapshot.seal.ManifestExtents = nil, nil
 	return nil
 }
@@ -45,19 +57,31 @@ func (snapshot *scheduledSnapshot) isBeingCopied(remainingSites uint32) bool {
 	return snapshot.seal.CopySites&remainingSites&^snapshot.seal.CompleteSites != 0 && !state.LacksExtents(snapshot.seal, ^remainingSites)
 }
 
-// findOwnSnapshots sets step.own from the entries of the snapshot directory. It leaves out a tree whose owner has not answered yet.
-// That can only make the recovery point older, and keep more snapshots.
-func (step *scheduleStep) findOwnSnapshots(entries []*pb.Entry) {
-	entries = slices.DeleteFunc(slices.Clone(entries), func(entry *pb.Entry) bool {
+// findOwnSnapshots sets step.own from the entries of the snapshot directory, and those of the tree's top directory in displaced. It leaves
+// out a tree whose owner has not answered yet. That can only make the recovery point older, and keep more snapshots.
+func (step *scheduleStep) findOwnSnapshots(entries, displaced []*pb.Entry) {
+	entries = slices.DeleteFunc(slices.Concat(entries, displaced), func(entry *pb.Entry) bool {
 		return !mayBeScheduled(entry) || fragment.GetShard(entry.Child) != fragment.GetShard(step.source) // A snapshot is in the shard of its source.
 	})
 	listed := make(map[uint64]*scheduledSnapshot, len(entries))
+	isDisplaced := map[uint64]bool{}
+	for _, entry := range displaced {
+		if fragment.IsSealed(entry.Child) {
+			isDisplaced[entry.Child] = true
+		}
+	}
 	var outdated []*scheduledSnapshot
 	for _, entry := range entries {
+		if listed[entry.Child] != nil { // It has moved between the two listings.
+			continue
+		}
 		snapshot := cmp.Or(step.snapshots[entry.Child], &scheduledSnapshot{root: entry.Child})
-		listed[entry.Child] = snapshot
-		// The mark of a tree never changes, and a complete copy lasts as long as its site.
-		if snapshot.seal == nil || step.isOwn(snapshot, entry.Name) && !step.isComplete(snapshot) {
+		listed[entry.Child], snapshot.directory = snapshot, step.policy.SnapshotDirectory
+		if isDisplaced[entry.Child] {
+			snapshot.directory = step.source
+		}
+		// The mark of a tree never changes, and a complete copy lasts as long as its site. A repair can supply lost extents.
+		if snapshot.seal == nil || step.isOwn(snapshot, entry.Name) && (!step.isDurable(snapshot) || state.LacksExtents(snapshot.seal, step.cluster.GetRemovedSites())) {
 			outdated = append(outdated, snapshot)
 		}
 	}
@@ -66,54 +90,115 @@ func (step *scheduleStep) findOwnSnapshots(entries []*pb.Entry) {
 		return nil
 	})
 	step.snapshots, step.own = listed, nil
+	step.mayHaveDisplaced = false
 	for _, entry := range entries {
-		if step.isOwn(listed[entry.Child], entry.Name) {
-			step.own = append(step.own, listed[entry.Child])
+		snapshot := listed[entry.Child]
+		isOwn := step.isOwn(snapshot, entry.Name)
+		if isOwn {
+			step.own = append(step.own, snapshot)
 		}
+		step.mayHaveDisplaced = step.mayHaveDisplaced || isDisplaced[entry.Child] && (isOwn || snapshot.seal == nil)
 	}
 	slices.SortFunc(step.own, func(a, b *scheduledSnapshot) int {
 		return cmp.Or(cmp.Compare(a.seal.Scheduled.Order, b.seal.Scheduled.Order), cmp.Compare(a.root, b.root))
 	})
+	step.own = slices.Compact(step.own)
 }
 
 // isOwn also compares the user, which the owner has set. Any mount can write a mark.
 func (step *scheduleStep) isOwn(snapshot *scheduledSnapshot, name []byte) bool {
 	mark := snapshot.seal.GetScheduled()
-	return mark.GetSource() == step.source && bytes.Equal(mark.Name, name) && snapshot.seal.Uid == step.caller.Uid
+	return mark.GetSource() == step.source && bytes.Equal(mark.Name, name) && snapshot.seal.Uid == step.caller.Uid &&
+		(mark.IsDisplaced || snapshot.directory == step.policy.SnapshotDirectory)
 }
 
-func (step *scheduleStep) isComplete(snapshot *scheduledSnapshot) bool {
+// isDurable reports whether snapshot survives the loss of any one site, or the policy does not ask for that.
+func (step *scheduleStep) isDurable(snapshot *scheduledSnapshot) bool {
 	return step.policy.CopySites == 0 || state.IsRedundant(snapshot.seal, snapshot.ownerSite, getSiteMask(step.cluster))
 }
 
-// findNewestComplete returns an index of step.own, or -1.
-func (step *scheduleStep) findNewestComplete() int {
+func (step *scheduleStep) isComplete(snapshot *scheduledSnapshot) bool {
+	return step.isDurable(snapshot) && snapshot.seal.Scheduled.OmissionCauses == 0
+}
+
+// findNewest returns the index of the last of step.own that isSelected accepts, or -1.
+func (step *scheduleStep) findNewest(isSelected func(*scheduledSnapshot) bool) int {
 	for index, snapshot := range slices.Backward(step.own) {
-		if step.isComplete(snapshot) {
+		if isSelected(snapshot) {
 			return index
 		}
 	}
 	return -1
 }
 
+// retentionClass has what decides whether a snapshot makes an earlier one dispensable.
+type retentionClass struct {
+	gaps                           state.SnapshotGaps
+	isDurable, isIntact            bool
+	isBeingCopied, precedesRemoval bool
+}
+
+// verdict says whether an expired snapshot may be removed.
+type verdict int
+
+const (
+	verdictKeep verdict = iota
+	verdictRemoveIfUncopied
+	verdictRemove
+)
+
+// judgeEarlier returns what a snapshot of class allows for an earlier one.
+func (class retentionClass) judgeEarlier(earlier retentionClass) verdict {
+	switch {
+	case !class.gaps.IsWithin(earlier.gaps) || earlier.isIntact && !class.isIntact:
+		return verdictKeep
+	case class.isDurable || class.precedesRemoval && !earlier.isDurable && !earlier.isBeingCopied: // Neither will become durable.
+		return verdictRemove
+	}
+	return verdictRemoveIfUncopied
+}
+
+// judgeSnapshots returns a verdict for each of step.own. Only a later snapshot that lacks nothing for a further reason makes one dispensable.
+// So the newest complete one stays, the last one before each removal of a site, and the last one without each cause of omissions.
+//
+// A snapshot that precedes such a durable one is not the newest complete one, and never will be. Any other is removed only on the
+// condition that it has no copy, which its owner checks. So no other schedule can have seen it complete, and relied on it.
+func (step *scheduleStep) judgeSnapshots() []verdict {
+	verdicts, removedSites, remainingSites := make([]verdict, len(step.own)), step.cluster.GetRemovedSites(), getSiteMask(step.cluster)
+	var laterClasses []retentionClass
+	for index, snapshot := range slices.Backward(step.own) {
+		class := retentionClass{
+			gaps: state.GetSnapshotGaps(snapshot.seal.Scheduled), isDurable: step.isDurable(snapshot), isIntact: !state.LacksExtents(snapshot.seal, removedSites),
+			isBeingCopied: snapshot.isBeingCopied(remainingSites), precedesRemoval: state.PrecedesRemoval(snapshot.seal.Scheduled, removedSites),
+		}
+		for _, later := range laterClasses {
+			verdicts[index] = max(verdicts[index], later.judgeEarlier(class))
+		}
+		if verdicts[index] == verdictRemoveIfUncopied && snapshot.seal.CopySites != 0 {
+			verdicts[index] = verdictKeep
+		}
+		if !slices.Contains(laterClasses, class) {
+			laterClasses = append(laterClasses, class)
+		}
+	}
+	return verdicts
+}
+
 // removeExpired removes the snapshots that are older than the retention. It keeps as many of the newest as that has intervals,
 // so neither an outage nor a wrong clock ends the history at once.
-//
-// A snapshot that precedes a complete one is not the newest complete one, and never will be. A later one is removed only on the
-// condition that it has no copy, which its owner checks. So no other schedule can have seen it complete, and relied on it.
 func (step *scheduleStep) removeExpired() error {
-	keptCount, completeIndex := int(max(step.policy.RetentionNs/step.policy.IntervalNs, 1)), step.findNewestComplete()
+	keptCount, verdicts := int(max(step.policy.RetentionNs/step.policy.IntervalNs, 1)), step.judgeSnapshots()
 	var indices []int
 	for index, snapshot := range step.own[:max(len(step.own)-keptCount, 0)] {
 		isExpired := getAge(snapshot.seal.Scheduled.StartTimeNs, step.cluster.GetWallTime()) >= time.Duration(step.policy.RetentionNs)
-		if isExpired && (index < completeIndex || index > completeIndex && snapshot.seal.CopySites == 0) {
+		if isExpired && verdicts[index] != verdictKeep {
 			indices = append(indices, index)
 		}
 	}
 	// The newest are first, because those with a copy at an unreachable site, which cannot be removed, are the oldest.
 	slices.Reverse(indices)
 	for _, index := range indices[:min(len(indices), maxRemovalsPerStep)] {
-		if err := step.removeSnapshot(step.own[index], index > completeIndex); err != nil {
+		if err := step.removeSnapshot(step.own[index], verdicts[index] == verdictRemoveIfUncopied); err != nil {
 			return fmt.Errorf("remove %q: %w", step.own[index].seal.Scheduled.Name, err)
 		}
 		step.status.SnapshotCount--
@@ -121,13 +206,18 @@ func (step *scheduleStep) removeExpired() error {
 	return nil
 }
 
-func (step *scheduleStep) removeSnapshot(snapshot *scheduledSnapshot, requiresNoCopy bool) error {
+// claimOwnership returns the credentials with which the policy's user changes the name of snapshot.
+func (step *scheduleStep) claimOwnership(snapshot *scheduledSnapshot) *pb.Credentials {
 	claimant := step.caller.CloneVT()
 	if claimant.Owned = nil; permission.HasOwnerRights(claimant, snapshot.uid, snapshot.gid) {
 		claimant.Owned = []uint64{snapshot.root}
 	}
-	removal := &pb.Publish{Directory: step.policy.SnapshotDirectory, Name: snapshot.seal.Scheduled.Name, Replaced: snapshot.root, RequiresNoCopy: requiresNoCopy}
-	if err := publishDraft(step.cluster, claimant, removal); !errors.Is(err, syscall.ENOENT) {
+	return claimant
+}
+
+func (step *scheduleStep) removeSnapshot(snapshot *scheduledSnapshot, requiresNoCopy bool) error {
+	removal := &pb.Publish{Directory: snapshot.directory, Name: snapshot.seal.Scheduled.Name, Replaced: snapshot.root, RequiresNoCopy: requiresNoCopy}
+	if err := publishDraft(step.cluster, step.claimOwnership(snapshot), removal); !errors.Is(err, syscall.ENOENT) {
 		return err
 	}
 	return nil // It was renamed, removed or copied meanwhile.

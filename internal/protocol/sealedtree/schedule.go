@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
@@ -26,6 +27,8 @@ const (
 	maxStepDelay = time.Minute
 	// lateIntervalCount allows each snapshot one interval for being taken and copied.
 	lateIntervalCount = 2
+	// smallTreeNodeCount is SealOptions.MaxNodeCount for a tree whose last snapshot was within it.
+	smallTreeNodeCount = 1 << 14
 )
 
 // ErrUnprotected means that a directory has no policy, or no path.
@@ -37,16 +40,19 @@ type ScheduleCluster interface {
 	Now() clock.Instant
 	// GetWallTime returns Unix nanoseconds.
 	GetWallTime() int64
+	// GetRemovedSites returns a bit set.
+	GetRemovedSites() uint32
 	// ReadDirectory returns the permissions and the link of id, which a path pin may supply, and with listsEntries its entries.
 	ReadDirectory(id uint64, listsEntries bool) (*pb.Inode, []*pb.Entry, error)
-	// TakeSnapshot calls Seal.
+	// TakeSnapshot calls Seal. It needs little memory if options has a MaxNodeCount.
 	TakeSnapshot(options SealOptions) error
 }
 
 // Schedule carries out the pb.Protection of one directory. All its state that matters is in that policy and in the snapshots,
 // so another process can take over at any time. Its invariants hold even if several run at once:
-//   - It reports a snapshot as complete only if that survives the loss of any one site, or the policy names no copy site.
-//   - It never removes the newest complete snapshot.
+//   - It reports a snapshot as complete only if that omits no name and is durable: it survives the loss of any one site, or the policy names no copy site.
+//   - It never removes the newest complete snapshot, nor the newest intact one without omissions that precedes the removal of a site.
+//   - A snapshot admits no user whom the tree excluded while it was read, or has excluded at a later step.
 //   - It removes only snapshots that this policy's user has published for this directory, and that still have their first name.
 type Schedule struct {
 	source uint64
@@ -57,12 +63,18 @@ type Schedule struct {
 	// snapshotErr is the result of the last attempt to take a snapshot. The next one does not start before nextAttempt.
 	snapshotErr error
 	nextAttempt clock.Instant
+	// mayHaveDisplaced is false once the tree's top directory is known to have none of the snapshots.
+	mayHaveDisplaced bool
+	copyProgress     copyProgress
 }
 
 // NewSchedule returns the schedule of the directory source, which has policy. report owns its argument.
 func NewSchedule(source uint64, policy *pb.Protection, report func(*pb.ProtectionStatus)) *Schedule {
-	return &Schedule{source: source, report: report, status: &pb.ProtectionStatus{Directory: source, Protection: policy}}
+	return &Schedule{source: source, report: report, mayHaveDisplaced: true, status: &pb.ProtectionStatus{Directory: source, Protection: policy}}
 }
+
+// policyPaths lead from the source and from the snapshot directory up to the root. targetPath is nil if it is unreachable.
+type policyPaths struct{ sourcePath, targetPath []*pb.Inode }
 
 // scheduleStep has what one call of RunStep has read.
 type scheduleStep struct {
@@ -70,8 +82,9 @@ type scheduleStep struct {
 	cluster ScheduleCluster
 	policy  *pb.Protection
 	caller  *pb.Credentials
-	// sourcePath and targetPath lead from the source and from the snapshot directory up to the root.
-	sourcePath, targetPath []*pb.Inode
+	policyPaths
+	// targetErr is why targetPath is nil.
+	targetErr error
 	// own has the snapshots of the policy, oldest first.
 	own []*scheduledSnapshot
 }
@@ -83,7 +96,7 @@ func (schedule *Schedule) RunStep(cluster ScheduleCluster) (delay time.Duration,
 	if err != nil {
 		delay = max(delay, scheduleRetryDelay)
 	}
-	err = cmp.Or(err, schedule.snapshotErr)
+	err = cmp.Or(err, schedule.snapshotErr, step.targetErr, explainOmissions(schedule.status.NewestSnapshot))
 	schedule.status.Failure = nil
 	if err != nil {
 		schedule.status.Failure = []byte(err.Error())
@@ -114,6 +127,7 @@ func (step *scheduleStep) advanceSnapshots() (delay time.Duration, err error) {
 	if err := step.readState(); err != nil {
 		return 0, err
 	}
+	guardErr := step.restrictSnapshots()
 	if step.getSnapshotDelay() == 0 {
 		startedAt := step.cluster.Now()
 		step.snapshotErr = step.takeSnapshot()
@@ -122,10 +136,14 @@ func (step *scheduleStep) advanceSnapshots() (delay time.Duration, err error) {
 		if err := step.readState(); err != nil {
 			return 0, err
 		}
+		guardErr = step.restrictSnapshots()
+	}
+	if guardErr == nil {
+		guardErr = step.returnDisplacedSnapshots()
 	}
 	isCopying, copyErr := step.advanceCopy()
 	step.recordRecoveryPoint()
-	if err := cmp.Or(copyErr, step.removeExpired()); err != nil {
+	if err := cmp.Or(copyErr, guardErr, step.removeExpired()); err != nil {
 		return 0, err
 	}
 	if isCopying {
@@ -150,30 +168,58 @@ func (step *scheduleStep) readState() error {
 		return fmt.Errorf("read the path of the directory: %w", err)
 	}
 	step.status.Path = []byte(formatPath(step.sourcePath))
-	target, entries, err := step.cluster.ReadDirectory(step.policy.SnapshotDirectory, true)
-	if err == nil {
-		step.targetPath, err = readPath(step.cluster, target)
-	}
-	if errors.Is(err, syscall.ESTALE) {
+	var entries, displaced []*pb.Entry
+	step.targetErr = nil
+	switch step.targetPath, entries, err = readDirectoryPath(step.cluster, step.policy.SnapshotDirectory, true); {
+	case errors.Is(err, syscall.ESTALE):
 		step.own = nil
 		step.recordRecoveryPoint()
 		return fmt.Errorf(`the snapshot directory was removed, so repeat "roamfs protect" with another: %w`, syscall.ENOENT)
-	} else if err != nil {
+	case errors.Is(err, syscall.EHOSTUNREACH) && step.source != step.policy.SnapshotDirectory && step.cluster.IsFormatActive(format.Version5):
+		step.targetErr = fmt.Errorf("new snapshots are in the tree until the snapshot directory can be read: %w", err)
+	case err != nil:
 		return fmt.Errorf("read the snapshot directory: %w", err)
 	}
-	step.status.SnapshotDirectoryPath = []byte(formatPath(step.targetPath))
-	step.findOwnSnapshots(entries)
+	if step.mayHaveDisplaced && step.source != step.policy.SnapshotDirectory {
+		if _, displaced, err = step.cluster.ReadDirectory(step.source, true); err != nil {
+			return fmt.Errorf("list the directory: %w", err)
+		}
+	}
+	step.findOwnSnapshots(entries, displaced)
 	step.recordRecoveryPoint()
 	return nil
 }
 
+// recordRecoveryPoint keeps the earlier one while that is in an unreachable snapshot directory.
 func (step *scheduleStep) recordRecoveryPoint() {
-	var newest *pb.ScheduledSnapshot
-	if index := step.findNewestComplete(); index >= 0 {
-		newest = step.own[index].seal.Scheduled
+	status := step.status
+	if step.targetPath != nil {
+		status.SnapshotDirectoryPath = []byte(formatPath(step.targetPath))
 	}
-	step.status.SnapshotCount, step.status.RecoverySnapshot, step.status.RecoveryPointNs = uint32(len(step.own)), newest.GetName(), newest.GetStartTimeNs()
+	if index := step.findNewest(step.isComplete); index >= 0 {
+		mark := step.own[index].seal.Scheduled
+		status.RecoverySnapshot, status.RecoveryPointNs = mark.Name, mark.StartTimeNs
+		if step.own[index].directory == step.source {
+			status.SnapshotDirectoryPath = status.Path
+		}
+	} else if step.targetErr == nil {
+		status.RecoverySnapshot, status.RecoveryPointNs = nil, 0
+	}
+	status.SnapshotCount, status.NewestSnapshot, status.PreLossSnapshots = uint32(len(step.own)), step.getNewestSeal().GetScheduled(), nil
+	for index, verdict := range step.judgeSnapshots() {
+		if mark := step.own[index].seal.Scheduled; verdict == verdictKeep && state.PrecedesRemoval(mark, step.cluster.GetRemovedSites()) {
+			status.PreLossSnapshots = append(status.PreLossSnapshots, mark.Name)
+		}
+	}
 	step.reportStatus()
+}
+
+// getNewestSeal returns nil without a snapshot.
+func (step *scheduleStep) getNewestSeal() *pb.Seal {
+	if len(step.own) == 0 {
+		return nil
+	}
+	return step.own[len(step.own)-1].seal
 }
 
 // getSnapshotDelay returns the time until the next snapshot is due, or 0.
@@ -189,20 +235,52 @@ func (step *scheduleStep) takeSnapshot() error {
 	if err := checkSearchable(step.caller, slices.Concat(step.sourcePath[1:], step.targetPath)); err != nil {
 		return err
 	}
-	source, nowNs := step.sourcePath[0], step.cluster.GetWallTime()
-	mark := &pb.ScheduledSnapshot{Source: source.Id, StartTimeNs: nowNs, Order: nowNs, Name: formatScheduledName(source, nowNs)}
-	if len(step.own) > 0 {
-		mark.Order = max(nowNs, step.own[len(step.own)-1].seal.Scheduled.Order+1)
-	}
+	source, newest, nowNs := step.sourcePath[0], step.getNewestSeal(), step.cluster.GetWallTime()
+	mark := &pb.ScheduledSnapshot{Source: source.Id, StartTimeNs: nowNs, Order: max(nowNs, newest.GetScheduled().GetOrder()+1), Name: formatScheduledName(source, nowNs)}
 	// Copies are added afterwards, so that the outage of a copy site stops no snapshot.
-	err := step.cluster.TakeSnapshot(SealOptions{
+	options := SealOptions{
 		Caller: step.caller, Source: source.Id, Mode: source.Mode, UID: source.Uid, GID: source.Gid, ACL: permission.FindACL(source, permission.AccessACLXattr),
-		Directory: step.policy.SnapshotDirectory, Name: string(mark.Name), scheduled: mark, guard: computeGuard(step.caller, step.sourcePath, step.targetPath),
-	})
+		Directory: step.policy.SnapshotDirectory, Name: string(mark.Name),
+		scheduled: mark, guard: computeGuard(step.caller, source, step.sourcePath, step.targetPath), finishCapture: step.finishCapture,
+	}
+	if step.targetPath == nil {
+		options.Directory, mark.IsDisplaced, step.mayHaveDisplaced = source.Id, true, true
+	}
+	if step.cluster.IsFormatActive(format.Version5) {
+		wasUnreachable := newest.GetScheduled().GetOmissionCauses()&(1<<pb.OmissionCause_OMISSION_CAUSE_UNREACHABLE) != 0
+		options.omissions = &omissionPolicy{omitsUnreachable: wasUnreachable || step.snapshotErr != nil, lostExtents: map[storedExtent]bool{}}
+	}
+	if newest.GetNodeCount() <= smallTreeNodeCount {
+		options.MaxNodeCount = smallTreeNodeCount
+	}
+	err := step.cluster.TakeSnapshot(options)
+	if options.MaxNodeCount != 0 && errors.Is(err, errTooManyNodes) {
+		options.MaxNodeCount = 0
+		err = step.cluster.TakeSnapshot(options)
+	}
 	if err != nil {
 		return fmt.Errorf("take a snapshot: %w", err)
 	}
 	return nil
+}
+
+// finishCapture reads the paths and the removed sites again, because the capture may have seen what was saved after a change of either.
+func (step *scheduleStep) finishCapture(top *pb.Inode, mark *pb.ScheduledSnapshot) (guard *pb.AccessGuard, err error) {
+	if step.cluster.IsFormatActive(format.Version5) {
+		mark.RemovedSites = new(step.cluster.GetRemovedSites())
+	}
+	var current policyPaths
+	source, _, err := inspectFragment(step.cluster, step.source)
+	if err == nil {
+		current.sourcePath, err = readPath(step.cluster, source)
+	}
+	if err == nil && step.targetPath != nil {
+		current.targetPath, _, err = readDirectoryPath(step.cluster, step.policy.SnapshotDirectory, false)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the paths again: %w", err)
+	}
+	return computeCaptureGuard(step.caller, top, step.policyPaths, current), checkSearchable(step.caller, current.sourcePath[1:])
 }
 
 // formatScheduledName appends the name of source to the time, so that several policies can share a directory.
@@ -218,43 +296,4 @@ func formatScheduledName(source *pb.Inode, timeNs int64) []byte {
 func mayBeScheduled(entry *pb.Entry) bool {
 	_, err := time.Parse(scheduledTimeLayout, string(entry.Name[:min(len(entry.Name), len(scheduledTimeLayout))]))
 	return fragment.IsSealedRoot(entry.Child) && err == nil
-}
-
-// advanceCopy works on one snapshot that is not complete, or else adds the missing copies of the newest. Several at once would
-// share a slow link, and all be late.
-func (step *scheduleStep) advanceCopy() (isCopying bool, err error) {
-	if step.policy.CopySites == 0 || len(step.own) == 0 {
-		return false, nil
-	}
-	remainingSites := getSiteMask(step.cluster)
-	if step.policy.CopySites&remainingSites == 0 {
-		return false, fmt.Errorf(`each copy site was removed, so repeat "roamfs protect" with another: %w`, syscall.EINVAL)
-	}
-	newer, copied := step.own[step.findNewestComplete()+1:], step.own[len(step.own)-1]
-	if index := slices.IndexFunc(newer, func(snapshot *scheduledSnapshot) bool { return snapshot.isBeingCopied(remainingSites) }); index >= 0 {
-		copied = newer[index]
-	}
-	err = step.addMissingCopies(copied, step.policy.CopySites&remainingSites&^copied.seal.CopySites)
-	if !step.isComplete(copied) {
-		_, advanceErr := AdvanceCopies(step.cluster, copied.root)
-		if inspectErr := copied.inspectSeal(step.cluster); !step.isComplete(copied) {
-			err = cmp.Or(err, advanceErr, inspectErr)
-		}
-	}
-	if err != nil {
-		return false, fmt.Errorf("copy %q: %w", copied.seal.Scheduled.Name, err)
-	}
-	return !step.isComplete(step.own[len(step.own)-1]), nil
-}
-
-// addMissingCopies adds the sites in the bit set siteMask, after a failure one by one, so that an unreachable one keeps no other from its copy.
-// That skips the owner: as the only copy site, it would cause a copy at a site that the policy does not name.
-func (step *scheduleStep) addMissingCopies(snapshot *scheduledSnapshot, siteMask uint32) (err error) {
-	if siteMask == 0 || AddCopies(step.cluster, step.caller, snapshot.root, siteMask) == nil {
-		return nil
-	}
-	for _, site := range fragment.ListSites(cmp.Or(siteMask&^(1<<snapshot.ownerSite), siteMask)) {
-		err = cmp.Or(err, AddCopies(step.cluster, step.caller, snapshot.root, 1<<site))
-	}
-	return err
 }

@@ -38,9 +38,19 @@ type SealOptions struct {
 	// belongs with all its extents to the mount's site. So it needs no other site if that has a copy of Source.
 	StagedPaths []string
 
-	// A Schedule sets these for the pb.Seal.
-	scheduled *pb.ScheduledSnapshot
-	guard     *pb.AccessGuard
+	// MaxNodeCount, if not 0, lowers the limit of the files and directories.
+	MaxNodeCount int
+
+	// A Schedule sets these. guard applies to the draft. finishCapture takes the captured top directory, adds to mark, and returns the
+	// guard of the pb.Seal.
+	scheduled     *pb.ScheduledSnapshot
+	guard         *pb.AccessGuard
+	omissions     *omissionPolicy
+	finishCapture func(top *pb.Inode, mark *pb.ScheduledSnapshot) (*pb.AccessGuard, error)
+}
+
+func (options SealOptions) getMaxNodeCount() int {
+	return cmp.Or(options.MaxNodeCount, fragment.MaxSealedNodeCount)
 }
 
 func (options SealOptions) isStaged() bool { return len(options.StagedPaths) > 0 }
@@ -71,7 +81,7 @@ func attemptSeal(cluster Cluster, options SealOptions, mayUseBase bool) (root ui
 	if options.ACL != "" {
 		template.Xattrs = []*pb.Xattr{{Name: []byte(permission.AccessACLXattr), Value: []byte(options.ACL)}}
 	}
-	applyGuard(template, options.guard)
+	state.ApplyGuard(template, options.guard)
 	request := &pb.TreeRequest{
 		Credentials: options.Caller, Kind: &pb.TreeRequest_CreateDraft{CreateDraft: template},
 		IsSnapshot: !options.IsInPlace && !options.isStaged(), IsLocal: options.isStaged(),
@@ -93,7 +103,7 @@ func attemptSeal(cluster Cluster, options SealOptions, mayUseBase bool) (root ui
 	if err != nil {
 		return 0, err
 	}
-	seal.Scheduled, seal.Guard = options.scheduled, options.guard
+	seal.Scheduled, seal.Guard = build.mark, build.guard
 	publish := &pb.Publish{Directory: options.Directory, Name: []byte(options.Name), Draft: draft, Seal: seal}
 	if options.IsInPlace {
 		publish.Replaced = options.Source
@@ -108,6 +118,7 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 	if err := build.assignExtentSites(); err != nil {
 		return nil, err
 	}
+	build.omitUnavailableFiles()
 	seal, extents, err := build.storeManifest()
 	if err != nil {
 		return nil, err
@@ -141,17 +152,25 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 	return seal, startCopies(build.cluster, extents, build.draft, seal.CopySites)
 }
 
-func (build *builder) readSource() (err error) {
-	if !build.options.IsInPlace {
-		if build.captured, err = captureTree(build.cluster, build.options.Caller, build.draft, build.options.Source, build.packer); err != nil {
+func (build *builder) readSnapshotSource() (err error) {
+	if build.captured, err = captureTree(build.cluster, build.options, build.draft, build.packer); err != nil {
+		return err
+	}
+	if top := build.captured[build.options.Source]; build.options.scheduled != nil && top.node != nil {
+		build.mark = build.options.scheduled.CloneVT()
+		if build.guard, err = build.options.finishCapture(top.node.Inode, build.mark); err != nil {
 			return err
 		}
-		if build.options.scheduled != nil {
-			if err := build.omitScheduledSnapshots(); err != nil {
-				return err
-			}
+		if err := build.omitScheduledSnapshots(); err != nil {
+			return err
 		}
-		return build.walkTree()
+	}
+	return build.walkTree()
+}
+
+func (build *builder) readSource() error {
+	if !build.options.IsInPlace {
+		return build.readSnapshotSource()
 	}
 	if err := build.walkTree(); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
@@ -40,8 +41,9 @@ type Tree struct {
 	// Root is the root's fragment when the tree was loaded. Its link and its copies may have changed since.
 	Root    *pb.Inode
 	encoded [][]byte
-	// decoded has the nodes that were used.
-	decoded []atomic.Pointer[Node]
+	// decoded has the nodes that were used, except for decodedTop, which depends on the guard.
+	decoded    []atomic.Pointer[Node]
+	decodedTop atomic.Pointer[Node]
 	// manifestBytes includes the nodes that later changes have replaced.
 	manifestBytes int
 }
@@ -104,13 +106,26 @@ func applyChanges(manifest *pb.Manifest) error {
 // GetByteCount estimates the memory of the tree when all its nodes have been used.
 func (tree *Tree) GetByteCount() int { return tree.manifestBytes + len(tree.encoded)*decodedNodeBytes }
 
+// MayChangeGuard reports whether the permissions of the top directory can change, which the lease on the root covers.
+func (tree *Tree) MayChangeGuard() bool { return tree.Root.Seal.GetScheduled() != nil }
+
+// UpdateGuard returns tree with the guard of root, which is a later state of tree.Root.
+func (tree *Tree) UpdateGuard(root *pb.Inode) *Tree {
+	if root.Version < tree.Root.Version && root.Epoch == tree.Root.Epoch || proto.Equal(root.Seal.GetGuard(), tree.Root.Seal.GetGuard()) {
+		return tree
+	}
+	return &Tree{Root: root, encoded: tree.encoded, decoded: tree.decoded, manifestBytes: tree.manifestBytes}
+}
+
 // GetNode returns the node id.
 func (tree *Tree) GetNode(id uint64) (*Node, error) {
 	index := fragment.GetSealedIndex(id)
-	if index < len(tree.decoded) {
-		if node := tree.decoded[index].Load(); node != nil && node.Inode.Id == id {
-			return node, nil
-		}
+	cached := &tree.decodedTop
+	if index > 0 && index < len(tree.decoded) {
+		cached = &tree.decoded[index]
+	}
+	if node := cached.Load(); node != nil && node.Inode.Id == id {
+		return node, nil
 	}
 	stored, err := tree.decodeNode(id)
 	if err != nil {
@@ -125,7 +140,7 @@ func (tree *Tree) GetNode(id uint64) (*Node, error) {
 		inode.Links = tree.Root.Links
 	}
 	node := &Node{Inode: inode, Entries: stored.Entries, Content: stored.Content}
-	tree.decoded[index].Store(node)
+	cached.Store(node)
 	return node, nil
 }
 
@@ -161,7 +176,7 @@ func (node *Node) FindEntry(name string) *pb.Entry {
 func (tree *Tree) decodeNode(id uint64) (*pb.SealedNode, error) {
 	stored, err := tree.decodeUnguarded(id)
 	if err == nil && id == tree.Root.Id {
-		applyGuard(stored.Inode, tree.Root.Seal.GetGuard())
+		state.ApplyGuard(stored.Inode, tree.Root.Seal.GetGuard())
 	}
 	return stored, err
 }

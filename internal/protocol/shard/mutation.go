@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
@@ -119,6 +120,9 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 // planCurrentOperations is planOperations on the owned fragment id. It plans a rename for the file
 // that has the target name now, if Rename.replaces_any_file allows that.
 func (server *mutationServer) planCurrentOperations(id uint64, mutation *pb.Mutation) ([]*pb.Operation, syscall.Errno) {
+	if hasVersion5Snapshot(mutation) && !server.IsFormatActive(format.Version5) {
+		return nil, syscall.EOPNOTSUPP
+	}
 	inode, rename := server.view.GetHeader(id), mutation.GetRename()
 	if !rename.GetReplacesAnyFile() || inode.Mode&syscall.S_ISVTX != 0 {
 		return planOperations(mutation, inode)

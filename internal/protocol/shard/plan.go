@@ -240,6 +240,8 @@ func checkUpdate(operation *pb.Operation) syscall.Errno {
 	case *pb.Operation_SetQuota:
 		isValid = fragment.IsDirectory(operation.Fragment) && !fragment.IsSealed(operation.Fragment) &&
 			max(kind.SetQuota.GetByteLimit(), kind.SetQuota.GetFileLimit()) <= math.MaxInt64
+	case *pb.Operation_SetGuard:
+		isValid = kind.SetGuard != nil && fragment.IsSealedRoot(operation.Fragment)
 	case *pb.Operation_SetCopies:
 		isValid = kind.SetCopies.GetCompleteSites()|kind.SetCopies.GetSalvagedSites() == 0
 	default:

@@ -31,7 +31,7 @@ func planPublish(publish *pb.Publish) ([]*pb.Operation, syscall.Errno) {
 		if errno := checkEntry(directory, expected); errno != 0 {
 			return nil, errno
 		}
-		removal := &pb.ChangeLink{Removed: link, DetachesTree: true, RequiresNoCopy: publish.RequiresNoCopy}
+		removal := &pb.ChangeLink{Removed: link, DetachesTree: true, RequiresNoCopy: publish.RequiresNoCopy, IncompleteSites: publish.IncompleteSites}
 		operations = append(operations, &pb.Operation{Fragment: replaced, Kind: &pb.Operation_ChangeLink{ChangeLink: removal}})
 	}
 	for _, operation := range operations {
@@ -93,4 +93,12 @@ func areValidXattrs(xattrs []*pb.Xattr) bool {
 		byteCount += len(xattr.GetName()) + len(xattr.GetValue())
 	}
 	return byteCount <= fragment.MaxXattrBytes && slices.IsSortedFunc(xattrs, func(a, b *pb.Xattr) int { return bytes.Compare(a.GetName(), b.GetName()) })
+}
+
+// hasVersion5Snapshot reports whether mutation has a field of scheduled snapshots that earlier formats lack.
+func hasVersion5Snapshot(mutation *pb.Mutation) bool {
+	publish := mutation.GetPublish()
+	mark := publish.GetSeal().GetScheduled()
+	return mutation.GetUpdate().GetSetGuard() != nil || publish.GetIncompleteSites() != 0 ||
+		mark != nil && (mark.RemovedSites != nil || mark.IsDisplaced || mark.OmissionCauses != 0 || mark.OmissionCount != 0 || len(mark.Omissions) != 0)
 }

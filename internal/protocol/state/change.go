@@ -166,6 +166,8 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 		inode.HoldSite = kind.SetHold.Site
 	case *pb.Operation_SetProtection:
 		return edit.setProtection(inode.Inode, kind.SetProtection)
+	case *pb.Operation_SetGuard:
+		return setGuard(inode.Inode, kind.SetGuard)
 	case *pb.Operation_SetQuota:
 		inode.Quota = kind.SetQuota
 		if kind.SetQuota.GetByteLimit() == 0 && kind.SetQuota.GetFileLimit() == 0 {

@@ -73,7 +73,7 @@ func RevokesPins(operation *pb.Operation) bool {
 
 func setsPermissions(operation *pb.Operation) bool {
 	attributes := operation.GetSetAttributes()
-	return isACLChange(operation) || attributes != nil && (attributes.Mode != nil || attributes.Uid != nil || attributes.Gid != nil)
+	return isACLChange(operation) || operation.GetSetGuard() != nil || attributes != nil && (attributes.Mode != nil || attributes.Uid != nil || attributes.Gid != nil)
 }
 
 // FindConflictingIntent returns an intent that must be resolved before operation, or nil.

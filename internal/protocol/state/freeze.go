@@ -33,7 +33,7 @@ func (edit *change) checkMutable(inode *pb.Inode, operation *pb.Operation) error
 	link := operation.GetChangeLink()
 	switch {
 	case edit.isPrepared || !changesTree(operation):
-	case link.GetRequiresNoCopy() && inode.Seal.GetCopySites() != 0:
+	case link.GetRequiresNoCopy() && inode.Seal.GetCopySites() != 0, link.GetIncompleteSites()&inode.Seal.GetCompleteSites() != 0:
 		return errConflict
 	case link.GetDetachesTree():
 		if edit.origin != nil && inode.Seal == nil && (!IsFrozen(inode) || !inode.Freeze.IsFinal) {

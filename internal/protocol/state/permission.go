@@ -47,6 +47,10 @@ func CheckPermission(caller *pb.Credentials, inode *pb.Inode, operation *pb.Oper
 		if caller.IsSquashed || caller.Uid != 0 {
 			return syscall.EPERM
 		}
+	case *pb.Operation_SetGuard:
+		if caller.Uid != 0 && caller.Uid != inode.Seal.GetUid() {
+			return syscall.EPERM
+		}
 	case *pb.Operation_SetCopies:
 		return checkUnseal(caller, inode)
 	case *pb.Operation_CreateInode:

@@ -92,3 +92,40 @@ func IsRedundant(seal *pb.Seal, ownerSite, remainingSites uint32) bool {
 	isElsewhere := func(site uint32) bool { return site != completeSites[0] && remainingSites&(1<<site) != 0 }
 	return isElsewhere(ownerSite) && !slices.ContainsFunc(seal.Shares, func(share *pb.SealShare) bool { return !isElsewhere(share.Site) })
 }
+
+// ApplyGuard gives top the permissions of guard, which may be nil.
+func ApplyGuard(top *pb.Inode, guard *pb.AccessGuard) {
+	if guard == nil {
+		return
+	}
+	top.Mode, top.Uid, top.Gid = top.Mode&syscall.S_IFMT|guard.Mode&0o777, guard.Uid, guard.Gid
+	top.Xattrs = slices.DeleteFunc(top.Xattrs, func(xattr *pb.Xattr) bool { return string(xattr.GetName()) == permission.AccessACLXattr })
+}
+
+func setGuard(root *pb.Inode, guard *pb.AccessGuard) error {
+	if root.Seal.GetScheduled() == nil {
+		return syscall.EINVAL
+	}
+	root.Seal.Guard = guard.CloneVT()
+	ApplyGuard(root, guard)
+	return nil
+}
+
+// SnapshotGaps has the reasons for which a scheduled snapshot may lack a file that an earlier one has, and that no user has removed.
+// Both are bit sets.
+type SnapshotGaps struct{ removedSites, omissionCauses uint32 }
+
+// GetSnapshotGaps takes a mark without removed sites, of format version 4, to precede each removal.
+func GetSnapshotGaps(mark *pb.ScheduledSnapshot) SnapshotGaps {
+	return SnapshotGaps{mark.GetRemovedSites(), mark.GetOmissionCauses()}
+}
+
+// IsWithin reports whether other has each of gaps.
+func (gaps SnapshotGaps) IsWithin(other SnapshotGaps) bool {
+	return gaps.removedSites&^other.removedSites == 0 && gaps.omissionCauses&^other.omissionCauses == 0
+}
+
+// PrecedesRemoval reports whether the snapshot of mark, which may be nil, is known to precede the removal of a site in the bit set removedSites.
+func PrecedesRemoval(mark *pb.ScheduledSnapshot, removedSites uint32) bool {
+	return mark != nil && mark.RemovedSites != nil && removedSites&^*mark.RemovedSites != 0
+}

@@ -223,8 +223,10 @@ type ScheduledSnapshot struct {
 	OmissionCauses uint32      `protobuf:"varint,6,opt,name=omission_causes,json=omissionCauses,proto3" json:"omission_causes,omitempty"`
 	OmissionCount  uint64      `protobuf:"varint,7,opt,name=omission_count,json=omissionCount,proto3" json:"omission_count,omitempty"`
 	Omissions      []*Omission `protobuf:"bytes,8,rep,name=omissions,proto3" json:"omissions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// is_displaced states that it was published in source, because the owner of the snapshot directory was unreachable.
+	IsDisplaced   bool `protobuf:"varint,9,opt,name=is_displaced,json=isDisplaced,proto3" json:"is_displaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScheduledSnapshot) Reset() {
@@ -311,6 +313,13 @@ func (x *ScheduledSnapshot) GetOmissions() []*Omission {
 		return x.Omissions
 	}
 	return nil
+}
+
+func (x *ScheduledSnapshot) GetIsDisplaced() bool {
+	if x != nil {
+		return x.IsDisplaced
+	}
+	return false
 }
 
 // Omission is a name that a scheduled snapshot lacks, with all that is below it.
@@ -585,7 +594,7 @@ const file_protection_proto_rawDesc = "" +
 	"\rSetProtection\x122\n" +
 	"\n" +
 	"protection\x18\x01 \x01(\v2\x12.roamfs.ProtectionR\n" +
-	"protection\"\xb5\x02\n" +
+	"protection\"\xd8\x02\n" +
 	"\x11ScheduledSnapshot\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\"\n" +
@@ -594,7 +603,8 @@ const file_protection_proto_rawDesc = "" +
 	"\rremoved_sites\x18\x05 \x01(\aH\x00R\fremovedSites\x88\x01\x01\x12'\n" +
 	"\x0fomission_causes\x18\x06 \x01(\rR\x0eomissionCauses\x12%\n" +
 	"\x0eomission_count\x18\a \x01(\x04R\romissionCount\x12.\n" +
-	"\tomissions\x18\b \x03(\v2\x10.roamfs.OmissionR\tomissionsB\x10\n" +
+	"\tomissions\x18\b \x03(\v2\x10.roamfs.OmissionR\tomissions\x12!\n" +
+	"\fis_displaced\x18\t \x01(\bR\visDisplacedB\x10\n" +
 	"\x0e_removed_sites\"K\n" +
 	"\bOmission\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12+\n" +

@@ -45,6 +45,8 @@ type damageList struct {
 	names           []damagedName
 	cycleMembers    []uint64
 	incompleteFiles []uint64
+	// scheduledSnapshots has the intact ones that precede the removal of a site.
+	scheduledSnapshots []*pb.FsckRecord
 	// retired has the owners' records of the fragments that sealed trees have replaced.
 	retired []siteRecord
 	// dependentShards own a fragment that was in transfer during Recovery.DetachSites.
@@ -150,7 +152,7 @@ func (recovery *Recovery) RepairNames(ctx context.Context, owner *pb.Credentials
 			unverified, incompleteFiles = audit.damage.unverified, append(incompleteFiles, audit.damage.incompleteFiles...)
 		}
 		if !hasDamage && unverified.isEmpty() {
-			err := recovery.reportIncomplete(ctx, incompleteFiles)
+			err := errors.Join(recovery.reportIncomplete(ctx, incompleteFiles), recovery.reportPreLossSnapshots(ctx, audit.damage.scheduledSnapshots))
 			return errors.Join(err, recovery.runAtShards(func(target siteShard) error {
 				_, err := recovery.runStep(ctx, target, &pb.Recover{Step: &pb.Recover_Finish{Finish: true}})
 				return err

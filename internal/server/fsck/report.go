@@ -24,6 +24,10 @@ type RepairReport struct {
 	Relinked []string `json:"relinked"`
 	// Incomplete has the files and sealed trees with extents that only a removed site had. Reads of those give EIO.
 	Incomplete []string `json:"incomplete"`
+	// PreLossSnapshots has, for each protected tree and removal of sites, the last scheduled snapshot before it that is whole.
+	PreLossSnapshots []string `json:"pre_loss_snapshots"`
+	// PartialSnapshots has the later ones before that removal that omit names, and may have later saves.
+	PartialSnapshots []string `json:"partial_snapshots"`
 }
 
 // reportLabel starts the lines of Recovery.Output for one field of RepairReport.
@@ -37,6 +41,8 @@ const (
 	labelUndone     reportLabel = "last change may be undone"
 	labelRelinked   reportLabel = "named again"
 	labelIncomplete reportLabel = "incomplete"
+	labelPreLoss    reportLabel = "last whole snapshot before the loss"
+	labelPartial    reportLabel = "later snapshot with omissions"
 )
 
 type reportLine struct {
@@ -59,6 +65,7 @@ func (recovery *Recovery) GetReport() *RepairReport {
 	return &RepairReport{
 		Lost: listPaths(labelLost), Restored: listPaths(labelRestored), Rebuilt: listPaths(labelRebuilt), Reclaimed: listPaths(labelReclaimed),
 		Undone: listPaths(labelUndone), Relinked: listPaths(labelRelinked), Incomplete: listPaths(labelIncomplete),
+		PreLossSnapshots: listPaths(labelPreLoss), PartialSnapshots: listPaths(labelPartial),
 	}
 }
 

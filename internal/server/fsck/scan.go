@@ -147,6 +147,7 @@ func (audit *audit) checkFragment(id uint64, sites observation, extents []extent
 	if audit.damage != nil {
 		audit.losses.addIfDependent(owners[0])
 		audit.damage.addIfRetired(owners[0])
+		audit.damage.addIfPreLossSnapshot(record, audit.removedSites)
 		audit.damage.addIfDependent(owners[0])
 		return extents
 	}

@@ -30,6 +30,18 @@ type Protection struct {
 	AgeSeconds float64 `json:"age_s"`
 	IsLate     bool    `json:"late"`
 	Failure    string  `json:"failure,omitempty"`
+	// NewestSnapshot need not be complete. It lacks OmissionCount names, of which Omissions has the first.
+	NewestSnapshot string     `json:"newest_snapshot,omitempty"`
+	OmissionCount  uint64     `json:"omission_count,omitempty"`
+	Omissions      []Omission `json:"omissions,omitempty"`
+	// PreLossSnapshots never expire, because they are the last before the removal of a site.
+	PreLossSnapshots []string `json:"pre_loss_snapshots,omitempty"`
+}
+
+// Omission is a name that a snapshot lacks. Path is relative to the tree.
+type Omission struct {
+	Path  string `json:"path"`
+	Cause string `json:"cause"`
 }
 
 // HideProtectedNames removes the file names from response, for a caller who may not read the stored state.
@@ -37,6 +49,7 @@ func HideProtectedNames(response *pb.AdminResponse) {
 	for _, node := range response.GetNodes() {
 		for _, status := range node.Protections {
 			status.Path, status.SnapshotDirectoryPath, status.RecoverySnapshot = nil, nil, nil
+			status.NewestSnapshot, status.PreLossSnapshots = &pb.ScheduledSnapshot{OmissionCount: status.NewestSnapshot.GetOmissionCount()}, nil
 			if len(status.Failure) > 0 {
 				status.Failure = []byte("root can see the cause")
 			}
@@ -67,6 +80,13 @@ func (client *Client) describeProtection(owner string, status *pb.ProtectionStat
 		IntervalSeconds:   time.Duration(policy.GetIntervalNs()).Seconds(), RetentionSeconds: time.Duration(policy.GetRetentionNs()).Seconds(),
 		CopySites: client.GetConfig().ListSiteNames(fragment.ListSites(policy.GetCopySites())), SnapshotCount: status.SnapshotCount,
 		RecoverySnapshot: string(status.RecoverySnapshot), AgeSeconds: time.Duration(status.AgeNs).Seconds(), IsLate: status.IsLate, Failure: string(status.Failure),
+	}
+	protection.NewestSnapshot, protection.OmissionCount = string(status.NewestSnapshot.GetName()), status.NewestSnapshot.GetOmissionCount()
+	for _, omission := range status.NewestSnapshot.GetOmissions() {
+		protection.Omissions = append(protection.Omissions, Omission{string(omission.GetPath()), fragment.FormatOmissionCause(omission.GetCause())})
+	}
+	for _, name := range status.PreLossSnapshots {
+		protection.PreLossSnapshots = append(protection.PreLossSnapshots, string(name))
 	}
 	if status.RecoveryPointNs != 0 {
 		protection.RecoveryPoint, protection.IsOffSite = new(time.Unix(0, status.RecoveryPointNs).UTC()), policy.GetCopySites() != 0
