@@ -15,8 +15,17 @@ check_mutant pointer-epoch-check RandomRuns 'stored pointer|is deleted|stuck tas
   protocol/state/movelog.go 'stored == nil || stored.Epoch >= move.Epoch' 'stored == nil' \
   protocol/shard/repair.go 'stored != nil && stored.Epoch < move.Epoch' 'stored != nil'
 
-check_mutant expiry-of-newest-complete ProtectedTreeSurvives 'expiry has removed' \
+check_mutant expiry-of-newest-complete ScheduleOutlastsTheOutageOfAPart 'expiry has removed' \
   protocol/sealedtree/retention.go 'case !class.gaps.IsWithin(earlier.gaps) ||' 'case false ||'
+
+check_mutant expiry-without-later-copy ProtectedTreeSurvives 'expiry has removed' \
+  protocol/sealedtree/retention.go 'case class.isDurable ||' 'case true ||'
+
+check_mutant cancellation-of-copy ScheduleCancels 'the copy is cancelled' \
+  protocol/sealedtree/schedule_copy.go '_ = step.cancelCopies(pending)' '_ = pending'
+
+check_mutant guard-after-capture SnapshotsFollow 'private tree has the guard' \
+  protocol/sealedtree/guard.go 'policyPaths{before, after}' 'policyPaths{before}'
 
 check_mutant completeness-of-copy ProtectedTreeSurvives 'is reported as complete|has the tree|no site has' \
   protocol/state/protection.go 'seal.GetCompleteSites() & remainingSites' 'seal.GetCopySites() & remainingSites'

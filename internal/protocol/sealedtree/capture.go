@@ -27,13 +27,12 @@ const (
 	unreachableBatchLength = 16
 )
 
-// busyLevel selects what a capture leaves out in order to finish.
+// busyLevel selects what a capture leaves out in order to finish. At 0 that is nothing.
 type busyLevel int
 
 const (
-	omitsNothing busyLevel = iota
 	// omitsNewDirectories ends the descent into new levels, each of which takes a round trip and is not paused until then.
-	omitsNewDirectories
+	omitsNewDirectories busyLevel = iota + 1
 	// omitsChangedFiles also leaves out the new and the changed files, so only the changes of directories need another round.
 	omitsChangedFiles
 )
@@ -238,15 +237,16 @@ func (reader *capture) readBatch(ids []uint64) error {
 			request.Targets = append(request.Targets, reader.packer.base.makeTarget(id))
 		}
 		reply, err := reader.callShard(ids[0], request)
-		if errors.Is(err, syscall.ESTALE) {
+		switch {
+		case errors.Is(err, syscall.ESTALE):
 			reader.storeFragment(ids[0], &capturedFragment{errno: syscall.ESTALE})
 			ids = ids[1:]
 			continue
-		} else if reader.options.omissions.isOmittedAsUnreachable(err) && ids[0] != reader.options.Source {
+		case reader.options.omissions.isOmittedAsUnreachable(err) && ids[0] != reader.options.Source:
 			reader.storeFragment(ids[0], &capturedFragment{errno: syscall.EHOSTUNREACH})
 			batches := slices.Collect(slices.Chunk(ids[1:], unreachableBatchLength))
 			return reader.cluster.RunAll(len(batches), max(len(batches), 1), func(index int) error { return reader.readBatch(batches[index]) })
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 		routingID := ids[0]

@@ -110,7 +110,8 @@ func (build *builder) omitUnavailableFiles() {
 // recordLostFile makes the next attempt leave node out, if the options allow that and err, from adding its references, will recur.
 func (build *builder) recordLostFile(node *builtNode, err error) (isRecorded bool) {
 	policy := build.options.omissions
-	if policy == nil || !errors.Is(err, holder.ErrExtentLost) && !(node.hasRemovedExtents && errors.Is(err, syscall.EHOSTUNREACH)) {
+	isLost := errors.Is(err, holder.ErrExtentLost) || node.hasRemovedExtents && errors.Is(err, syscall.EHOSTUNREACH)
+	if policy == nil || !isLost {
 		return false
 	}
 	build.mutex.Lock()
