@@ -147,9 +147,15 @@ type Inode struct {
 	// exposure_time_ns is that of the latest change of this directory that may have let more users list or search it, or 0.
 	ExposureTimeNs int64 `protobuf:"fixed64,255,opt,name=exposure_time_ns,json=exposureTimeNs,proto3" json:"exposure_time_ns,omitempty"`
 	// removal_run is absent unless the latest change of the entries of this directory was a removal with a trash. It needs format 5.
-	RemovalRun    *RemovalRun `protobuf:"bytes,460,opt,name=removal_run,json=removalRun,proto3" json:"removal_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovalRun *RemovalRun `protobuf:"bytes,460,opt,name=removal_run,json=removalRun,proto3" json:"removal_run,omitempty"`
+	// regainable_size is the largest size that a truncated file has had, until it has that again, and otherwise 0. No quota
+	// refuses growth up to it. From format version 5.
+	RegainableSize uint64 `protobuf:"varint,281,opt,name=regainable_size,json=regainableSize,proto3" json:"regainable_size,omitempty"`
+	// inheritance_version counts the changes of what new entries inherit from a directory: its default ACL, its
+	// set-group-ID bit and, with that, its group. From format version 5.
+	InheritanceVersion uint64 `protobuf:"varint,282,opt,name=inheritance_version,json=inheritanceVersion,proto3" json:"inheritance_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Inode) Reset() {
@@ -467,6 +473,20 @@ func (x *Inode) GetRemovalRun() *RemovalRun {
 		return x.RemovalRun
 	}
 	return nil
+}
+
+func (x *Inode) GetRegainableSize() uint64 {
+	if x != nil {
+		return x.RegainableSize
+	}
+	return 0
+}
+
+func (x *Inode) GetInheritanceVersion() uint64 {
+	if x != nil {
+		return x.InheritanceVersion
+	}
+	return 0
 }
 
 // RemovalRun counts the consecutive removals of one TrashEntry.remover in a directory. The first had start_time_ns.
@@ -1897,9 +1917,11 @@ type Operation struct {
 	// required_version, if not 0, fails the operation with CODE_CONFLICT unless the inode has that version.
 	RequiredVersion uint64 `protobuf:"varint,42,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	// draft, if not 0, is published by the same mutation. Its freeze does not hold the operation back.
-	Draft         uint64 `protobuf:"fixed64,52,opt,name=draft,proto3" json:"draft,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Draft uint64 `protobuf:"fixed64,52,opt,name=draft,proto3" json:"draft,omitempty"`
+	// required_inheritance_version fails the operation with CODE_BUSY unless the directory has that inheritance_version. From format version 5.
+	RequiredInheritanceVersion *uint64 `protobuf:"varint,282,opt,name=required_inheritance_version,json=requiredInheritanceVersion,proto3,oneof" json:"required_inheritance_version,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -2227,6 +2249,13 @@ func (x *Operation) GetRequiredVersion() uint64 {
 func (x *Operation) GetDraft() uint64 {
 	if x != nil {
 		return x.Draft
+	}
+	return 0
+}
+
+func (x *Operation) GetRequiredInheritanceVersion() uint64 {
+	if x != nil && x.RequiredInheritanceVersion != nil {
+		return *x.RequiredInheritanceVersion
 	}
 	return 0
 }
@@ -3857,7 +3886,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\x9a\v\n" +
+	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\xf6\v\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3906,7 +3935,9 @@ const file_fragment_proto_rawDesc = "" +
 	"\x05quota\x18\x98\x02 \x01(\v2\r.roamfs.QuotaR\x05quota\x12)\n" +
 	"\x10exposure_time_ns\x18\xff\x01 \x01(\x10R\x0eexposureTimeNs\x124\n" +
 	"\vremoval_run\x18\xcc\x03 \x01(\v2\x12.roamfs.RemovalRunR\n" +
-	"removalRun\"`\n" +
+	"removalRun\x12(\n" +
+	"\x0fregainable_size\x18\x99\x02 \x01(\x04R\x0eregainableSize\x120\n" +
+	"\x13inheritance_version\x18\x9a\x02 \x01(\x04R\x12inheritanceVersion\"`\n" +
 	"\n" +
 	"RemovalRun\x12\x18\n" +
 	"\aremover\x18\x01 \x01(\x06R\aremover\x12\x14\n" +
@@ -4026,7 +4057,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\xf0\r\n" +
+	"sourceSite\"\xd9\x0e\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -4066,8 +4097,10 @@ const file_fragment_proto_rawDesc = "" +
 	"\vis_blocking\x18) \x01(\bR\n" +
 	"isBlocking\x12)\n" +
 	"\x10required_version\x18* \x01(\x04R\x0frequiredVersion\x12\x14\n" +
-	"\x05draft\x184 \x01(\x06R\x05draftB\x06\n" +
-	"\x04kind\"\b\n" +
+	"\x05draft\x184 \x01(\x06R\x05draft\x12F\n" +
+	"\x1crequired_inheritance_version\x18\x9a\x02 \x01(\x04H\x01R\x1arequiredInheritanceVersion\x88\x01\x01B\x06\n" +
+	"\x04kindB\x1f\n" +
+	"\x1d_required_inheritance_version\"\b\n" +
 	"\x06Settle\"\xe8\x02\n" +
 	"\rSetAttributes\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +

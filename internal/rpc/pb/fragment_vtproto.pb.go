@@ -60,6 +60,8 @@ func (m *Inode) CloneVT() *Inode {
 	r.Quota = m.Quota.CloneVT()
 	r.ExposureTimeNs = m.ExposureTimeNs
 	r.RemovalRun = m.RemovalRun.CloneVT()
+	r.RegainableSize = m.RegainableSize
+	r.InheritanceVersion = m.InheritanceVersion
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*ParentLink, len(rhs))
 		for k, v := range rhs {
@@ -567,6 +569,10 @@ func (m *Operation) CloneVT() *Operation {
 	r.Draft = m.Draft
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isOperation_Kind }).CloneVT()
+	}
+	if rhs := m.RequiredInheritanceVersion; rhs != nil {
+		tmpVal := *rhs
+		r.RequiredInheritanceVersion = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1357,6 +1363,20 @@ func (m *Inode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1c
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.InheritanceVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritanceVersion))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.RegainableSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegainableSize))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Quota != nil {
 		size, err := m.Quota.MarshalToSizedBufferVT(dAtA[:i])
@@ -2914,6 +2934,13 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RequiredInheritanceVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RequiredInheritanceVersion))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Draft != 0 {
 		i -= 8
@@ -5161,6 +5188,12 @@ func (m *Inode) SizeVT() (n int) {
 		l = m.Quota.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RegainableSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RegainableSize))
+	}
+	if m.InheritanceVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritanceVersion))
+	}
 	if m.RemovalRun != nil {
 		l = m.RemovalRun.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5654,6 +5687,9 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	if m.Draft != 0 {
 		n += 10
+	}
+	if m.RequiredInheritanceVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RequiredInheritanceVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7494,6 +7530,44 @@ func (m *Inode) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegainableSize", wireType)
+			}
+			m.RegainableSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegainableSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 282:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritanceVersion", wireType)
+			}
+			m.InheritanceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritanceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 460:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovalRun", wireType)
@@ -11431,6 +11505,26 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Operation_SetQuota{SetQuota: v}
 			}
 			iNdEx = postIndex
+		case 282:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredInheritanceVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiredInheritanceVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15280,6 +15374,44 @@ func (m *Inode) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegainableSize", wireType)
+			}
+			m.RegainableSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegainableSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 282:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritanceVersion", wireType)
+			}
+			m.InheritanceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritanceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 460:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovalRun", wireType)
@@ -19203,6 +19335,26 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Operation_SetQuota{SetQuota: v}
 			}
 			iNdEx = postIndex
+		case 282:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredInheritanceVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiredInheritanceVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

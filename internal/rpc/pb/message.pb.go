@@ -3296,8 +3296,11 @@ type Rename struct {
 	// instead of reporting a conflict. It does not in a sticky directory, where the sender has checked
 	// the owner of target.child. The source must not be a directory.
 	ReplacesAnyFile bool `protobuf:"varint,9,opt,name=replaces_any_file,json=replacesAnyFile,proto3" json:"replaces_any_file,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// enters_no_full_quota states that each reached quota above target_directory is above source_directory too. Without it, a
+	// rename into another directory fails with EDQUOT below any reached quota. From format version 5.
+	EntersNoFullQuota bool `protobuf:"varint,280,opt,name=enters_no_full_quota,json=entersNoFullQuota,proto3" json:"enters_no_full_quota,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Rename) Reset() {
@@ -3382,6 +3385,13 @@ func (x *Rename) GetTargetAncestors() []uint64 {
 func (x *Rename) GetReplacesAnyFile() bool {
 	if x != nil {
 		return x.ReplacesAnyFile
+	}
+	return false
+}
+
+func (x *Rename) GetEntersNoFullQuota() bool {
+	if x != nil {
+		return x.EntersNoFullQuota
 	}
 	return false
 }
@@ -6008,7 +6018,7 @@ const file_message_proto_rawDesc = "" +
 	"\x06Remove\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
 	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\x12#\n" +
-	"\rchild_version\x18\x05 \x01(\x04R\fchildVersionJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xd0\x02\n" +
+	"\rchild_version\x18\x05 \x01(\x04R\fchildVersionJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x82\x03\n" +
 	"\x06Rename\x12)\n" +
 	"\x10source_directory\x18\x01 \x01(\x06R\x0fsourceDirectory\x12%\n" +
 	"\x06source\x18\x02 \x01(\v2\r.roamfs.EntryR\x06source\x12)\n" +
@@ -6017,7 +6027,8 @@ const file_message_proto_rawDesc = "" +
 	"\bexchange\x18\x05 \x01(\bR\bexchange\x12)\n" +
 	"\x10source_ancestors\x18\x06 \x03(\x06R\x0fsourceAncestors\x12)\n" +
 	"\x10target_ancestors\x18\a \x03(\x06R\x0ftargetAncestors\x12*\n" +
-	"\x11replaces_any_file\x18\t \x01(\bR\x0freplacesAnyFileJ\x04\b\b\x10\t\"[\n" +
+	"\x11replaces_any_file\x18\t \x01(\bR\x0freplacesAnyFile\x120\n" +
+	"\x14enters_no_full_quota\x18\x98\x02 \x01(\bR\x11entersNoFullQuotaJ\x04\b\b\x10\t\"[\n" +
 	"\vLeaseSerial\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x18\n" +

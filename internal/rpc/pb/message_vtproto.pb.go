@@ -1107,6 +1107,7 @@ func (m *Rename) CloneVT() *Rename {
 	r.Target = m.Target.CloneVT()
 	r.Exchange = m.Exchange
 	r.ReplacesAnyFile = m.ReplacesAnyFile
+	r.EntersNoFullQuota = m.EntersNoFullQuota
 	if rhs := m.SourceAncestors; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -5403,6 +5404,18 @@ func (m *Rename) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EntersNoFullQuota {
+		i--
+		if m.EntersNoFullQuota {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ReplacesAnyFile {
 		i--
 		if m.ReplacesAnyFile {
@@ -9190,6 +9203,9 @@ func (m *Rename) SizeVT() (n int) {
 	}
 	if m.ReplacesAnyFile {
 		n += 2
+	}
+	if m.EntersNoFullQuota {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17248,6 +17264,26 @@ func (m *Rename) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReplacesAnyFile = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntersNoFullQuota", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EntersNoFullQuota = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29455,6 +29491,26 @@ func (m *Rename) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReplacesAnyFile = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntersNoFullQuota", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EntersNoFullQuota = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

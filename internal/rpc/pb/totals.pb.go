@@ -28,8 +28,10 @@ type TreeTotals struct {
 	ByteCount      int64                  `protobuf:"varint,1,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	FileCount      int64                  `protobuf:"varint,2,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
 	DirectoryCount int64                  `protobuf:"varint,3,opt,name=directory_count,json=directoryCount,proto3" json:"directory_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The true number of bytes is byte_count + byte_carry * 2^64.
+	ByteCarry     int64 `protobuf:"varint,4,opt,name=byte_carry,json=byteCarry,proto3" json:"byte_carry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TreeTotals) Reset() {
@@ -79,6 +81,13 @@ func (x *TreeTotals) GetFileCount() int64 {
 func (x *TreeTotals) GetDirectoryCount() int64 {
 	if x != nil {
 		return x.DirectoryCount
+	}
+	return 0
+}
+
+func (x *TreeTotals) GetByteCarry() int64 {
+	if x != nil {
+		return x.ByteCarry
 	}
 	return 0
 }
@@ -617,14 +626,16 @@ var File_totals_proto protoreflect.FileDescriptor
 
 const file_totals_proto_rawDesc = "" +
 	"\n" +
-	"\ftotals.proto\x12\x06roamfs\x1a\x0efragment.proto\"s\n" +
+	"\ftotals.proto\x12\x06roamfs\x1a\x0efragment.proto\"\x92\x01\n" +
 	"\n" +
 	"TreeTotals\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x01 \x01(\x03R\tbyteCount\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x02 \x01(\x03R\tfileCount\x12'\n" +
-	"\x0fdirectory_count\x18\x03 \x01(\x03R\x0edirectoryCount\"\xf5\x01\n" +
+	"\x0fdirectory_count\x18\x03 \x01(\x03R\x0edirectoryCount\x12\x1d\n" +
+	"\n" +
+	"byte_carry\x18\x04 \x01(\x03R\tbyteCarry\"\xf5\x01\n" +
 	"\rTotalsRequest\x12(\n" +
 	"\x0fquery_all_sites\x18\x01 \x01(\x06H\x00R\rqueryAllSites\x12\x1f\n" +
 	"\n" +

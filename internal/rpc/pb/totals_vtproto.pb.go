@@ -28,6 +28,7 @@ func (m *TreeTotals) CloneVT() *TreeTotals {
 	r.ByteCount = m.ByteCount
 	r.FileCount = m.FileCount
 	r.DirectoryCount = m.DirectoryCount
+	r.ByteCarry = m.ByteCarry
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -265,6 +266,11 @@ func (m *TreeTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ByteCarry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ByteCarry))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.DirectoryCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryCount))
@@ -794,6 +800,9 @@ func (m *TreeTotals) SizeVT() (n int) {
 	if m.DirectoryCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryCount))
 	}
+	if m.ByteCarry != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ByteCarry))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1082,6 +1091,25 @@ func (m *TreeTotals) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DirectoryCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByteCarry", wireType)
+			}
+			m.ByteCarry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ByteCarry |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2213,6 +2241,25 @@ func (m *TreeTotals) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DirectoryCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByteCarry", wireType)
+			}
+			m.ByteCarry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ByteCarry |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
