@@ -40,7 +40,7 @@ func (server *Server) recordCall(call *Call, user uint32, process procfs.Thread,
 	if _, isRedirect := errors.AsType[redirectError](failure); isRedirect || server.recordCommand == nil || queryMethods[message.Method] {
 		return
 	}
-	recordedPath := cmp.Or(call.resolvedPath, path.Join("/", call.mount.root, call.path))
+	recordedPath := cmp.Or(call.resolvedPath, path.Join("/", call.mount.root, call.start.path, call.path))
 	if call.unresolvedName != "" {
 		recordedPath = path.Join(recordedPath, call.unresolvedName)
 	}

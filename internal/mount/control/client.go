@@ -47,17 +47,15 @@ func (err remoteError) Error() string { return err.message }
 func (err remoteError) Unwrap() error { return err.errno }
 
 func followRedirects(ctx context.Context, path string, message request, report func(volume.Progress)) (json.RawMessage, error) {
-	finder, err := newMountFinder()
-	if err != nil {
-		return nil, err
-	}
+	finder := newMountFinder()
+	defer finder.closeFiles()
 	for range fragment.MaxSymlinkCount {
-		mount, relativePath, err := finder.findMount(path)
+		start, rest, err := finder.findMount(path)
 		if err != nil {
 			return nil, err
 		}
-		message.Path = []byte(relativePath)
-		final, err := exchangeAcrossTakeover(ctx, mount, message, report)
+		message.Path, message.StartLength = start.joinPath(rest), len(start.relativePath)
+		final, err := exchangeAcrossTakeover(ctx, start, message, report)
 		switch {
 		case ctx.Err() != nil && (!message.waitsAfterInterruption() || final.Redirect != nil):
 			return nil, ctx.Err()
@@ -68,7 +66,7 @@ func followRedirects(ctx context.Context, path string, message request, report f
 		case final.Redirect == nil:
 			return final.Result, nil
 		}
-		path = getRedirectPath(mount, final.Redirect)
+		path = getRedirectPath(start.mount, final.Redirect)
 	}
 	return nil, syscall.ELOOP
 }
@@ -82,7 +80,8 @@ func getRedirectPath(mount *mountinfo.Info, redirect []byte) string {
 }
 
 // exchangeMessages sends message and returns the final response.
-func exchangeMessages(ctx context.Context, mount *mountinfo.Info, message request, report func(volume.Progress)) (response, error) {
+func exchangeMessages(ctx context.Context, start *openedPath, message request, report func(volume.Progress)) (response, error) {
+	mount := start.mount
 	connection, err := dialMount(ctx, mount)
 	if err != nil {
 		return response{}, err
@@ -95,7 +94,7 @@ func exchangeMessages(ctx context.Context, mount *mountinfo.Info, message reques
 			_ = connection.Close()
 		}
 	})()
-	if err = sendMountPoint(connection, mount.Mountpoint); err == nil {
+	if err = sendDescriptors(connection, start); err == nil {
 		err = json.NewEncoder(connection).Encode(message)
 	}
 	if err != nil && !errors.Is(err, syscall.EPIPE) { // A mount that refuses the connection has sent its reason.

@@ -71,6 +71,10 @@ func RegisterClients(server *Server, mounted *volume.Volume) {
 func (call *Call) findTreePath(ctx context.Context) ([]byte, error) {
 	for rest := ""; ; {
 		_, err := call.ResolvePath(ctx)
+		if call.path == "" && call.start.id != 0 && errors.Is(err, syscall.EHOSTUNREACH) {
+			call.start, call.path = pathStart{}, call.start.path
+			continue
+		}
 		if call.path == "" || !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.EHOSTUNREACH) {
 			return []byte(path.Join(call.resolvedPath, rest)), err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"testing"
 
@@ -30,6 +31,11 @@ func startTestServer(tb testing.TB) (exchange func(encoded []byte) (response, er
 	if err != nil {
 		tb.Fatal(err)
 	}
+	mountPoint, err := os.Open(testMountPoint)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	tb.Cleanup(func() { _ = mountPoint.Close() })
 	server := NewServer(testTree, slog.New(slog.DiscardHandler))
 	RegisterAdmin(server, admin.NewForwardingClient(func(context.Context, *pb.AdminRequest) (*pb.AdminResponse, error) {
 		return &pb.AdminResponse{}, nil
@@ -48,7 +54,7 @@ func startTestServer(tb testing.TB) (exchange func(encoded []byte) (response, er
 			return received, err
 		}
 		defer connection.Close()
-		if err := sendMountPoint(connection, testMountPoint); err != nil {
+		if err := sendDescriptors(connection, &openedPath{file: mountPoint}); err != nil {
 			return received, err
 		}
 		// The server may answer before it has read all. A null byte ends an incomplete request.

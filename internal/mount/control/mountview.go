@@ -30,70 +30,116 @@ type mountView struct {
 	root       string
 	rootID     uint64
 	isReadOnly bool
-	// nestedPaths has the mount points inside the mount, each from the root of the file system.
-	nestedPaths []string
+	// nestedPaths has the mount points inside the mount, each from the root of the file system. busyPaths has those inside any
+	// mount of the file system, which the kernel protects from a removal through each of them.
+	nestedPaths, busyPaths []string
 }
 
-// sendMountPoint precedes a request. Opening the mount point with O_PATH does not enter the mount.
-func sendMountPoint(connection *net.UnixConn, mountPoint string) error {
-	descriptor, err := unix.Open(mountPoint, unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return err
+// sendDescriptors precedes a request. It sends the mount point, and then start if that is another file.
+// Opening the mount point with O_PATH does not enter the mount.
+func sendDescriptors(connection *net.UnixConn, start *openedPath) error {
+	descriptors := []int{int(start.file.Fd())}
+	if start.relativePath != "" {
+		mountPoint, err := os.OpenFile(start.mount.Mountpoint, unix.O_PATH, 0)
+		if err != nil {
+			return err
+		}
+		defer mountPoint.Close()
+		if id, err := readMountID(mountPoint); err != nil || id != start.mount.ID {
+			return cmp.Or(err, fmt.Errorf("another mount covers the mount point %q: %w", start.mount.Mountpoint, syscall.ESTALE))
+		}
+		descriptors = slices.Insert(descriptors, 0, int(mountPoint.Fd()))
 	}
-	_, _, err = connection.WriteMsgUnix([]byte(" "), unix.UnixRights(descriptor), nil)
-	return errors.Join(err, unix.Close(descriptor))
+	_, _, err := connection.WriteMsgUnix([]byte(" "), unix.UnixRights(descriptors...), nil)
+	return err
 }
 
-// receiveMountPoint returns the result of sendMountPoint, which is nil if there was none, and a reader of the request.
-func receiveMountPoint(connection *net.UnixConn) (mountPoint *os.File, rest io.Reader, err error) {
-	first, control := make([]byte, 1), make([]byte, unix.CmsgLen(4)) // The kernel closes the descriptors that do not fit.
+// receiveDescriptors returns the files of sendDescriptors, of which a faulty command may send none, and a reader of the request.
+func receiveDescriptors(connection *net.UnixConn) (files []*os.File, rest io.Reader, err error) {
+	first, control := make([]byte, 1), make([]byte, unix.CmsgLen(2*4)) // The kernel closes the descriptors that do not fit.
 	length, controlLength, _, _, err := connection.ReadMsgUnix(first, control)
 	if err != nil {
 		return nil, nil, err
 	}
 	if controlLength > 0 {
 		header, data, _, _ := unix.ParseOneSocketControlMessage(control[:controlLength]) // The kernel has written it.
-		if descriptors, _ := unix.ParseUnixRights(&unix.SocketControlMessage{Header: header, Data: data}); len(descriptors) > 0 {
-			mountPoint = os.NewFile(uintptr(descriptors[0]), "mount point")
+		descriptors, _ := unix.ParseUnixRights(&unix.SocketControlMessage{Header: header, Data: data})
+		for _, descriptor := range descriptors {
+			files = append(files, os.NewFile(uintptr(descriptor), "descriptor of the command"))
 		}
 	}
-	return mountPoint, io.MultiReader(bytes.NewReader(first[:length]), connection), nil
+	return files, io.MultiReader(bytes.NewReader(first[:length]), connection), nil
+}
+
+// readMountID returns the ID that the mount of file has in /proc/PID/mountinfo.
+func readMountID(file *os.File) (id int, err error) {
+	description, err := os.ReadFile(fmt.Sprintf("/proc/self/fdinfo/%d", file.Fd()))
+	if err == nil {
+		_, field, _ := strings.Cut(string(description), "mnt_id:")
+		_, err = fmt.Sscan(field, &id)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("find the mount of a descriptor: %w", err)
+	}
+	return id, nil
+}
+
+// readFragmentID returns the inode number of file without a request to its mount.
+func readFragmentID(file *os.File) (uint64, error) {
+	var status unix.Statx_t
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
+	return status.Ino, os.NewSyscallError("statx", err)
 }
 
 // readMountView returns the mount of mountPoint, which process has sent to the server that listens at socketName.
 // rootPath is Server.RootPath.
 func readMountView(mountPoint *os.File, process procfs.Thread, socketName, rootPath string) (view mountView, err error) {
-	var status unix.Statx_t
-	description, err := os.ReadFile(fmt.Sprintf("/proc/self/fdinfo/%d", mountPoint.Fd()))
-	if err == nil {
-		_, field, _ := strings.Cut(string(description), "mnt_id:")
-		_, err = fmt.Sscan(field, &view.id)
-	}
-	if err != nil {
-		return view, fmt.Errorf("find the mount of the command's descriptor: %w", err)
+	if view.id, err = readMountID(mountPoint); err != nil {
+		return view, err
 	}
 	table, err := process.ReadFile("mountinfo")
 	if err != nil {
 		return view, fmt.Errorf("the mount process cannot read the command's mounts from /proc, so run the command in its PID namespace: %w", err)
 	}
 	mounts, err := mountinfo.GetMountsFromReader(strings.NewReader(table), nil)
-	index := slices.IndexFunc(mounts, func(mount *mountinfo.Info) bool { return mount.ID == view.id })
-	if index < 0 || !strings.HasPrefix(socketName, getSocketPrefix(mounts[index].Major, mounts[index].Minor)) {
+	ownMounts := map[int]*mountinfo.Info{}
+	for _, mount := range mounts {
+		if strings.HasPrefix(socketName, getSocketPrefix(mount.Major, mount.Minor)) {
+			ownMounts[mount.ID] = mount
+		}
+	}
+	mount := ownMounts[view.id]
+	if mount == nil {
 		return view, errors.Join(fmt.Errorf("the command's mount point has changed: %w", syscall.ESTALE), err)
 	}
-	mount := mounts[index]
-	view.mountPoint, view.root = mount.Mountpoint, filepath.Join("/", strings.TrimPrefix(mount.Root, rootPath))
+	getInnerPath := func(outer *mountinfo.Info, path string) string {
+		return filepath.Join("/", strings.TrimPrefix(outer.Root, rootPath), strings.TrimPrefix(path, outer.Mountpoint))
+	}
+	view.mountPoint, view.root = mount.Mountpoint, getInnerPath(mount, mount.Mountpoint)
 	view.isReadOnly = slices.Contains(strings.Split(mount.Options+","+mount.VFSOptions, ","), "ro")
 	for _, nested := range mounts {
-		if nested.Parent == mount.ID && nested.ID != mount.ID {
-			view.nestedPaths = append(view.nestedPaths, filepath.Join(view.root, strings.TrimPrefix(nested.Mountpoint, mount.Mountpoint)))
+		if outer := ownMounts[nested.Parent]; outer != nil && outer != nested {
+			path := getInnerPath(outer, nested.Mountpoint)
+			if view.busyPaths = append(view.busyPaths, path); outer == mount {
+				view.nestedPaths = append(view.nestedPaths, path)
+			}
 		}
 	}
 	if view.root != "/" {
-		err = os.NewSyscallError("statx", unix.Statx(int(mountPoint.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status))
-		view.rootID = status.Ino
+		view.rootID, err = readFragmentID(mountPoint)
 	}
 	return view, err
+}
+
+// readStartID returns the fragment of the start among files, which are the result of receiveDescriptors.
+func (view *mountView) readStartID(files []*os.File) (uint64, error) {
+	if len(files) < 2 {
+		return 0, fmt.Errorf("the command has sent no descriptor of the start of its path: %w", syscall.EINVAL)
+	}
+	if id, err := readMountID(files[1]); err != nil || id != view.id {
+		return 0, cmp.Or(err, fmt.Errorf("the start of the command's path is in another mount: %w", syscall.EXDEV))
+	}
+	return readFragmentID(files[1])
 }
 
 // Subdirectory is the directory that a mount shows. Path is clean, and starts at the root of the file system.
@@ -105,8 +151,10 @@ type Subdirectory struct {
 // prependSubdirectory turns the kernel's paths, which start at shown, into those of a bind mount of that directory.
 func (view *mountView) prependSubdirectory(shown Subdirectory) {
 	view.root, view.rootID = filepath.Join(shown.Path, view.root), cmp.Or(view.rootID, shown.ID)
-	for index, nested := range view.nestedPaths {
-		view.nestedPaths[index] = filepath.Join(shown.Path, nested)
+	for _, paths := range [][]string{view.nestedPaths, view.busyPaths} {
+		for index, path := range paths {
+			paths[index] = filepath.Join(shown.Path, path)
+		}
 	}
 }
 
@@ -125,10 +173,10 @@ func (view *mountView) checkWritable() error {
 
 // checkNoMountPoint returns EBUSY if the tree at path, which starts at the root of the file system, is or has a mount point.
 func (view *mountView) checkNoMountPoint(path string) error {
-	return view.checkMountPoints(append([]string{view.root}, view.nestedPaths...), path+"/")
+	return view.checkMountPoints(append([]string{view.root}, view.busyPaths...), path+"/")
 }
 
-// checkNoNestedMountPoint is checkNoMountPoint that accepts the mount's own root.
+// checkNoNestedMountPoint is checkNoMountPoint for a change that removes nothing. It accepts the mount's own root, and the mount points of other mounts.
 func (view *mountView) checkNoNestedMountPoint(path string) error {
 	return view.checkMountPoints(view.nestedPaths, strings.TrimSuffix(path, "/")+"/")
 }

@@ -2,12 +2,12 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"syscall"
-
-	"github.com/moby/sys/mountinfo"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -23,30 +23,28 @@ const (
 type listedPath struct {
 	// index is the position in the command's list.
 	index int
-	// path is what the symbolic links so far have made of it. In a pathBatch, it is relative to the mount point.
+	// path is what the symbolic links so far have made of it. In a pathBatch, it is relative to the start.
 	path string
 }
 
 // pathBatch is the paths of one request.
 type pathBatch struct {
-	mount     *mountinfo.Info
+	start     *openedPath
 	paths     []listedPath
 	byteCount int
 }
 
 // listPrefetch is one PrefetchPaths.
 type listPrefetch struct {
-	finder     mountFinder
+	finder     *mountFinder
 	pathErrors map[int]error
 }
 
 // PrefetchPaths copies the files at paths to the sites of their mounts. pathErrors has one error for each
 // path that cannot be resolved, in order. The other files are copied all the same.
 func PrefetchPaths(ctx context.Context, paths []string, parameters PrefetchParameters, report func(volume.Progress)) (pathErrors []error, err error) {
-	finder, err := newMountFinder()
-	if err != nil {
-		return nil, err
-	}
+	finder := newMountFinder()
+	defer finder.closeFiles()
 	run := &listPrefetch{finder: finder, pathErrors: map[int]error{}}
 	batches, err := run.followRedirects(ctx, paths)
 	var finished, current volume.Progress
@@ -79,10 +77,10 @@ func (run *listPrefetch) followRedirects(ctx context.Context, paths []string) (r
 	for range fragment.MaxSymlinkCount {
 		var batches []*pathBatch
 		for _, listed := range pending {
-			if mount, relativePath, err := run.finder.findMount(listed.path); err != nil {
+			if start, relativePath, err := run.finder.findMount(listed.path); err != nil {
 				run.pathErrors[listed.index] = err
 			} else {
-				batches = appendToBatch(batches, mount, listedPath{listed.index, relativePath})
+				batches = appendToBatch(batches, start, listedPath{listed.index, relativePath})
 			}
 		}
 		pending = nil
@@ -93,11 +91,11 @@ func (run *listPrefetch) followRedirects(ctx context.Context, paths []string) (r
 			}
 			for position, listed := range batch.paths {
 				if len(failures) == 0 || failures[0].Index != position {
-					resolved = appendToBatch(resolved, batch.mount, listed)
+					resolved = appendToBatch(resolved, batch.start, listed)
 					continue
 				}
 				if failure := failures[0]; failure.Redirect != nil {
-					pending = append(pending, listedPath{listed.index, getRedirectPath(batch.mount, failure.Redirect)})
+					pending = append(pending, listedPath{listed.index, getRedirectPath(batch.start.mount, failure.Redirect)})
 				} else {
 					run.pathErrors[listed.index] = remoteError{failure.Error, failure.Errno}
 				}
@@ -111,11 +109,11 @@ func (run *listPrefetch) followRedirects(ctx context.Context, paths []string) (r
 	return resolved, nil
 }
 
-func appendToBatch(batches []*pathBatch, mount *mountinfo.Info, listed listedPath) []*pathBatch {
-	byteCount := len(listed.path) + pathOverheadBytes
-	index := slices.IndexFunc(batches, func(batch *pathBatch) bool { return batch.mount == mount && batch.byteCount+byteCount <= maxBatchBytes })
+func appendToBatch(batches []*pathBatch, start *openedPath, listed listedPath) []*pathBatch {
+	byteCount := len(start.relativePath) + len(listed.path) + pathOverheadBytes
+	index := slices.IndexFunc(batches, func(batch *pathBatch) bool { return batch.start == start && batch.byteCount+byteCount <= maxBatchBytes })
 	if index < 0 {
-		index, batches = len(batches), append(batches, &pathBatch{mount: mount})
+		index, batches = len(batches), append(batches, &pathBatch{start: start})
 	}
 	batches[index].paths = append(batches[index].paths, listed)
 	batches[index].byteCount += byteCount
@@ -125,7 +123,11 @@ func appendToBatch(batches []*pathBatch, mount *mountinfo.Info, listed listedPat
 func (batch *pathBatch) invoke(ctx context.Context, method Method[pathList, []pathFailure], parameters PrefetchParameters, report func(volume.Progress)) ([]pathFailure, error) {
 	list := pathList{PrefetchParameters: parameters}
 	for _, listed := range batch.paths {
-		list.Paths = append(list.Paths, []byte(listed.path))
+		list.Paths = append(list.Paths, batch.start.joinPath(listed.path))
 	}
-	return method.Invoke(ctx, batch.mount.Mountpoint, list, report)
+	failures, err := method.Invoke(ctx, getDescriptorLink(batch.start.file), list, report)
+	if err != nil {
+		err = fmt.Errorf("%q: %w", filepath.Join(batch.start.mount.Mountpoint, batch.start.relativePath), errors.Unwrap(err))
+	}
+	return failures, err
 }

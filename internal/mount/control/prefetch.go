@@ -20,7 +20,7 @@ const (
 	maxConcurrentResolveCount = 16384
 )
 
-// The methods that fill the site's caches. The paths of checkPaths and prefetchPaths are relative to the mount point.
+// The methods that fill the site's caches. Each path of checkPaths and prefetchPaths is like request.Path, and has the start of the request.
 const (
 	Prefetch      Method[PrefetchParameters, struct{}] = "prefetch"
 	checkPaths    Method[pathList, []pathFailure]      = "check_paths"
@@ -70,8 +70,8 @@ func (methods *placement) prefetchPaths(ctx context.Context, call *Call, list pa
 
 // resolvePaths returns the distinct inodes of paths. The concurrent lookups in one directory share a request.
 func (methods *placement) resolvePaths(ctx context.Context, call *Call, paths [][]byte) (files []uint64, failures []pathFailure, err error) {
-	exact := &Call{Caller: call.Caller, namespace: volume.ExactResolver{Volume: methods.volume}, mount: call.mount}
-	root, err := exact.resolveSteps(ctx)
+	exact := &Call{Caller: call.Caller, namespace: volume.ExactResolver{Volume: methods.volume}, mount: call.mount, start: call.start}
+	start, rootLength, err := exact.resolveStart(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -80,7 +80,11 @@ func (methods *placement) resolvePaths(ctx context.Context, call *Call, paths []
 	group.SetLimit(maxConcurrentResolveCount)
 	for index, path := range paths {
 		group.Go(func() error {
-			steps, err := exact.walkPath(ctx, slices.Clone(root), string(path))
+			var steps []step
+			_, rest, err := splitAtStart(path, len(call.start.path))
+			if err == nil {
+				steps, err = exact.walkPath(ctx, slices.Clone(start), rootLength, rest)
+			}
 			if pathErrors[index] = err; err == nil {
 				ids[index] = steps[len(steps)-1].inode.ID
 			}

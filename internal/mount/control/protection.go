@@ -37,7 +37,7 @@ func (methods *placement) protectTree(ctx context.Context, call *Call, parameter
 	if parameters.SnapshotDirectory == nil {
 		return none, methods.volume.Protect(ctx, call.Caller, directory.ID, nil)
 	}
-	steps, err := call.resolveInSameMount(ctx, parameters.SnapshotDirectory.Mount, string(parameters.SnapshotDirectory.Path)+"/")
+	steps, err := call.resolveInSameMount(ctx, parameters.SnapshotDirectory, string(parameters.SnapshotDirectory.Path)+"/")
 	if err != nil {
 		return none, fmt.Errorf("the snapshot directory: %w", err)
 	}

@@ -1,13 +1,14 @@
 // Package control connects commands such as "roamfs where" to the process that serves a mount.
 //
 // Invariants:
-//   - A command finds the socket from /proc alone and sends the path as text, which the mount process
-//     resolves. No system call of a command needs a site, so a cut cannot block it. One that finds no socket hands
-//     its own over through the mount (handover.go).
+//   - The command's kernel resolves a path up to its start in the mount, such as the working directory. The command sends a
+//     descriptor of that start, and the rest as text, which the mount process resolves from that very inode.
+//   - A command finds the socket from /proc alone. No system call of a command needs a site, so a cut cannot block it.
+//     One that finds no socket hands its own over through the mount (handover.go).
 //   - Each side identifies the other with SO_PEERCRED. A command trusts only a socket of the user
 //     who mounted; the mount process applies POSIX permissions to the command's user and groups, and the
 //     options and nested mount points of the mount through which the command came (mountView).
-//   - One connection carries a descriptor of the mount point, one request as a JSON value, and then responses until one is final.
+//   - One connection carries the descriptors of the mount point and the start, one request as a JSON value, and then responses until one is final.
 package control
 
 import (
@@ -40,9 +41,10 @@ type request struct {
 	// Version is the newest format that the command knows. A mount serves newer commands too.
 	Version format.Version `json:"version"`
 	Method  string         `json:"method"`
-	// Path is relative to the mount point.
-	Path       []byte          `json:"path"`
-	Parameters json.RawMessage `json:"parameters"`
+	// Path is relative to the mount point. Its first StartLength bytes are the kernel's name for the start, if that is not the mount point.
+	Path        []byte          `json:"path"`
+	StartLength int             `json:"start_length,omitempty"`
+	Parameters  json.RawMessage `json:"parameters"`
 }
 
 // response has one field set, besides Errno. All but Progress are final.

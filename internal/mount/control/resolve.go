@@ -22,6 +22,7 @@ const maxPathLength = 2 * syscall.PathMax
 type Namespace interface {
 	GetAttributes(ctx context.Context, id uint64) (volume.Attributes, error)
 	Lookup(ctx context.Context, directory uint64, name string) (volume.Entry, error)
+	GetLinks(ctx context.Context, id uint64) (map[volume.Name]bool, error)
 	ReadSymlink(ctx context.Context, id uint64) ([]byte, error)
 }
 
@@ -64,18 +65,27 @@ func formatSteps(steps []step) string {
 
 // resolveSteps is ResolvePath that returns the inode with all its ancestors, from the root of the file system on.
 func (call *Call) resolveSteps(ctx context.Context) ([]step, error) {
+	steps, rootLength, err := call.resolveStart(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return call.walkPath(ctx, steps, rootLength, call.path)
+}
+
+// resolveMountRoot returns the steps of the directory that the mount point shows.
+func (call *Call) resolveMountRoot(ctx context.Context) ([]step, error) {
 	root, err := call.namespace.GetAttributes(ctx, fragment.RootID)
 	if err != nil {
 		return nil, volume.NameFragments(err, nil, "/")
 	}
-	steps, err := call.walkPath(ctx, []step{{inode: root}}, call.mount.root)
-	if err != nil {
+	steps, err := call.walkNames(ctx, []step{{inode: root}}, splitPath(call.mount.root))
+	if err != nil && !errors.Is(err, syscall.ENOENT) {
 		return nil, err
 	}
-	if id := call.mount.rootID; len(call.missingNames) > 0 || id != 0 && id != steps[len(steps)-1].inode.ID {
+	if id := call.mount.rootID; err != nil || id != 0 && id != steps[len(steps)-1].inode.ID || steps[len(steps)-1].inode.Mode&syscall.S_IFMT == syscall.S_IFLNK {
 		return nil, fmt.Errorf("the directory that the mount %q shows has been renamed or replaced: %w", call.mount.mountPoint, syscall.ESTALE)
 	}
-	return call.walkPath(ctx, steps, call.path)
+	return steps, nil
 }
 
 // CheckAccess returns EACCES unless the caller has access to inode.
@@ -83,12 +93,12 @@ func (call *Call) CheckAccess(inode volume.Attributes, access permission.Access)
 	return permission.CheckAccess(call.Caller, access, inode.GetPermissions())
 }
 
-// walkPath extends ancestors by path, which leaves the mount if it goes above the last of them.
-func (call *Call) walkPath(ctx context.Context, ancestors []step, path string) ([]step, error) {
+// walkPath extends ancestors by path, which leaves the mount if it goes above the first rootLength of them.
+func (call *Call) walkPath(ctx context.Context, ancestors []step, rootLength int, path string) ([]step, error) {
 	if len(path) > maxPathLength {
 		return nil, syscall.ENAMETOOLONG
 	}
-	startLength, names := len(ancestors), splitPath(path)
+	names := splitPath(path)
 	for symlinkCount := 0; len(names) > 0; {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -101,10 +111,12 @@ func (call *Call) walkPath(ctx context.Context, ancestors []step, path string) (
 			return nil, err
 		}
 		if name == ".." {
-			if ancestors = ancestors[:len(ancestors)-1]; len(ancestors) < startLength {
+			if ancestors = ancestors[:len(ancestors)-1]; len(ancestors) < rootLength {
 				return nil, redirectError(strings.Join(names, "/"))
 			}
-			names = names[1:]
+			if names = names[1:]; call.isNestedMountPoint(ancestors) {
+				return nil, call.redirectToNestedMount(ancestors, names)
+			}
 			continue
 		}
 		child, target, err := call.lookUpChild(ctx, directory.ID, name)
@@ -113,17 +125,16 @@ func (call *Call) walkPath(ctx context.Context, ancestors []step, path string) (
 			return ancestors, nil
 		}
 		if err != nil {
-			directoryPath := formatSteps(ancestors)
-			return nil, volume.NameFragments(err, map[uint64]string{directory.ID: directoryPath}, filepath.Join(directoryPath, name))
+			return nil, nameLookupFailure(err, ancestors, name)
 		}
 		if names = names[1:]; target == "" {
 			if ancestors = append(ancestors, step{name, child}); call.isNestedMountPoint(ancestors) {
-				return nil, redirectError(strings.Join(append([]string{call.mount.getOuterPath(formatSteps(ancestors))}, names...), "/"))
+				return nil, call.redirectToNestedMount(ancestors, names)
 			}
 			continue
 		}
 		switch names = slices.Concat(splitPath(target), names); {
-		case !call.mayFollow(directory, child):
+		case !mayFollowSymlink(call.Caller.Uid, directory.Mode, directory.UID, child.UID):
 			return nil, syscall.EACCES
 		case target[0] == '/':
 			return nil, redirectError("/" + strings.Join(names, "/"))
@@ -136,16 +147,26 @@ func (call *Call) walkPath(ctx context.Context, ancestors []step, path string) (
 	return ancestors, nil
 }
 
+// nameLookupFailure replaces the IDs in err, which is from the lookup of name in the last of steps, by paths.
+func nameLookupFailure(err error, steps []step, name string) error {
+	directoryPath := formatSteps(steps)
+	return volume.NameFragments(err, map[uint64]string{steps[len(steps)-1].inode.ID: directoryPath}, filepath.Join(directoryPath, name))
+}
+
 func (call *Call) isNestedMountPoint(steps []step) bool {
 	return slices.ContainsFunc(call.mount.nestedPaths, func(path string) bool {
 		return filepath.Base(path) == steps[len(steps)-1].name && path == formatSteps(steps)
 	})
 }
 
-// mayFollow is the rule of Linux's fs.protected_symlinks.
-func (call *Call) mayFollow(directory, link volume.Attributes) bool {
+func (call *Call) redirectToNestedMount(mountPoint []step, names []string) error {
+	return redirectError(strings.Join(append([]string{call.mount.getOuterPath(formatSteps(mountPoint))}, names...), "/"))
+}
+
+// mayFollowSymlink is the rule of Linux's fs.protected_symlinks.
+func mayFollowSymlink(callerUID, directoryMode, directoryUID, linkUID uint32) bool {
 	const sharedBits = syscall.S_ISVTX | syscall.S_IWOTH
-	return directory.Mode&sharedBits != sharedBits || link.UID == call.Caller.Uid || link.UID == directory.UID || !procfs.AreSymlinksProtected()
+	return directoryMode&sharedBits != sharedBits || linkUID == callerUID || linkUID == directoryUID || !procfs.AreSymlinksProtected()
 }
 
 // lookUpChild returns a target that is not empty if the child is a symbolic link.

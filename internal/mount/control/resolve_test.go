@@ -44,6 +44,16 @@ func (tree testNamespace) Lookup(_ context.Context, directory uint64, name strin
 	return entry, nil
 }
 
+func (tree testNamespace) GetLinks(_ context.Context, id uint64) (map[volume.Name]bool, error) {
+	links := map[volume.Name]bool{}
+	for _, inode := range tree[1:] {
+		if inode.id == id {
+			links[volume.Name{Directory: inode.directory, Name: inode.name}] = true
+		}
+	}
+	return links, nil
+}
+
 func (tree testNamespace) ReadSymlink(_ context.Context, id uint64) (target []byte, _ error) {
 	for _, inode := range tree {
 		if inode.id == id {
@@ -80,6 +90,29 @@ func TestResolvePath(t *testing.T) {
 		inode, err := resolveTestPath(test.root, test.path)
 		if !errors.Is(err, test.expectedErr) || err == nil && inode.ID != test.expectedID {
 			t.Errorf("%q below %q is %d (error %v), expected %d (error %v)", test.path, test.root, inode.ID, err, test.expectedID, test.expectedErr)
+		}
+	}
+}
+
+func TestPathStartsAtItsInode(t *testing.T) {
+	for _, test := range []struct {
+		description string
+		mount       mountView
+		start       pathStart
+		path        string
+		expectedErr error
+	}{
+		{"current name", mountView{root: "/"}, pathStart{shotID, "shot"}, "file", nil},
+		{"name of another directory", mountView{root: "/"}, pathStart{shotID, "private"}, "../shot/file", nil},
+		{"missing name", mountView{root: "/"}, pathStart{shotID, "old (deleted)"}, "file", nil},
+		{"covered start", mountView{root: "/", nestedPaths: []string{"/shot"}}, pathStart{shotID, "shot"}, "file", nil},
+		{"removed start", mountView{root: "/"}, pathStart{99, "shot"}, "file", syscall.ENOENT},
+		{"start that has left a bind mount", mountView{root: "/private"}, pathStart{shotID, "shot"}, "file", syscall.ESTALE},
+		{"mount point below an old name", mountView{root: "/", busyPaths: []string{"/old/file"}}, pathStart{shotID, "old"}, "file", syscall.ESTALE},
+	} {
+		call := &Call{Caller: &pb.Credentials{}, namespace: testTree, mount: test.mount, start: test.start, path: test.path}
+		if inode, err := call.ResolvePath(t.Context()); !errors.Is(err, test.expectedErr) || err == nil && inode.ID != fileID {
+			t.Errorf("%s: %q is %d (error %v), expected %d (error %v)", test.description, test.path, inode.ID, err, fileID, test.expectedErr)
 		}
 	}
 }

@@ -52,6 +52,8 @@ type CanonicalPath struct {
 	// Mount identifies the mount that resolved it.
 	Mount int    `json:"mount"`
 	Path  []byte `json:"path"`
+	// ResolvedID is the fragment at Path or, from FindNewPath, at its parent. It is 0 from a mount of format version 4.
+	ResolvedID uint64 `json:"resolved_id,omitempty"`
 }
 
 // FindNewPath resolves all of newPath but its last component.
@@ -96,7 +98,10 @@ func describeSeal(seal *pb.Seal, config *cluster.Config) *SealInfo {
 
 func (*placement) canonicalizePath(ctx context.Context, call *Call, _ struct{}) (CanonicalPath, error) {
 	steps, err := call.resolveSteps(ctx)
-	return CanonicalPath{Mount: call.mount.id, Path: []byte(strings.TrimPrefix(formatSteps(steps), call.mount.root))}, err
+	if err != nil {
+		return CanonicalPath{}, err
+	}
+	return CanonicalPath{Mount: call.mount.id, Path: []byte(strings.TrimPrefix(formatSteps(steps), call.mount.root)), ResolvedID: steps[len(steps)-1].inode.ID}, nil
 }
 
 func (methods *placement) listSources(ctx context.Context, call *Call, _ struct{}) (map[uint64]uint64, error) {
@@ -131,12 +136,16 @@ func (call *Call) getReplaceableName(steps []step) (volume.Name, error) {
 	return name, call.mount.checkNoMountPoint(formatSteps(steps))
 }
 
-// resolveInSameMount resolves the second path of a command, which is from the mount point of mount.
-func (call *Call) resolveInSameMount(ctx context.Context, mount int, path string) ([]step, error) {
-	if mount != call.mount.id {
+// resolveInSameMount resolves the second path of a command, which is the part of canonical.Path that has been resolved before.
+func (call *Call) resolveInSameMount(ctx context.Context, canonical *CanonicalPath, path string) ([]step, error) {
+	if canonical.Mount != call.mount.id {
 		return nil, fmt.Errorf("it is in another mount: %w", syscall.EXDEV)
 	}
-	steps, err := (&Call{Caller: call.Caller, namespace: call.namespace, mount: call.mount, path: path}).resolveSteps(ctx)
+	second := &Call{Caller: call.Caller, namespace: call.namespace, mount: call.mount, path: path}
+	if canonical.ResolvedID != 0 {
+		second.start, second.path = pathStart{id: canonical.ResolvedID, path: path}, ""
+	}
+	steps, err := second.resolveSteps(ctx)
 	if _, isRedirect := errors.AsType[redirectError](err); isRedirect {
 		return nil, fmt.Errorf("it leaves the mount: %w", syscall.EXDEV)
 	}
@@ -145,7 +154,7 @@ func (call *Call) resolveInSameMount(ctx context.Context, mount int, path string
 
 func (call *Call) resolveSnapshotName(ctx context.Context, snapshot *CanonicalPath) (volume.Name, error) {
 	directory, name := path.Split(string(snapshot.Path))
-	steps, err := call.resolveInSameMount(ctx, snapshot.Mount, directory)
+	steps, err := call.resolveInSameMount(ctx, snapshot, directory)
 	if err != nil {
 		return volume.Name{}, err
 	}

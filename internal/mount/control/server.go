@@ -66,8 +66,9 @@ type Call struct {
 
 	namespace Namespace
 	mount     mountView
-	// path is relative to the mount point.
-	path string
+	// path is relative to start.
+	start pathStart
+	path  string
 	// resolvedID and resolvedPath are set by ResolvePath. The path starts at the root of the file system.
 	resolvedID   uint64
 	resolvedPath string
@@ -232,9 +233,9 @@ func (server *Server) receiveRequest(connection *net.UnixConn, call *Call, proce
 	if err := connection.SetReadDeadline(time.Now().Add(socketTimeout)); err != nil {
 		return message, err
 	}
-	mountPoint, reader, err := receiveMountPoint(connection)
-	if mountPoint != nil {
-		defer mountPoint.Close()
+	files, reader, err := receiveDescriptors(connection)
+	for _, file := range files {
+		defer file.Close()
 	}
 	if err == nil {
 		err = errors.Join(json.NewDecoder(io.LimitReader(reader, maxRequestBytes)).Decode(&message), connection.SetReadDeadline(time.Time{}))
@@ -242,7 +243,6 @@ func (server *Server) receiveRequest(connection *net.UnixConn, call *Call, proce
 	if err != nil {
 		return message, fmt.Errorf("read the control request: %w", err)
 	}
-	call.path = string(message.Path)
 	switch {
 	case !allowOther && !call.IsPrivileged():
 		err = fmt.Errorf("the mount belongs to user %d and has no allow_other option: %w", os.Geteuid(), syscall.EACCES)
@@ -250,11 +250,17 @@ func (server *Server) receiveRequest(connection *net.UnixConn, call *Call, proce
 		err = format.UnknownError{Version: server.GetRequiredFormat(), Latest: message.Version}
 	case server.handlers[message.Method] == nil:
 		err = fmt.Errorf("the mount process has no method %q: mount again with this version of roamfs", message.Method)
-	case mountPoint == nil:
+	case len(files) == 0:
 		err = fmt.Errorf("the command has sent no descriptor of the mount point: %w", syscall.EACCES)
 	default:
-		call.mount, err = readMountView(mountPoint, process, server.socketName, server.RootPath)
+		call.mount, err = readMountView(files[0], process, server.socketName, server.RootPath)
 		call.mount.prependSubdirectory(server.Subdirectory)
+	}
+	if err == nil {
+		call.start.path, call.path, err = splitAtStart(message.Path, message.StartLength)
+	}
+	if err == nil && call.start.path != "" {
+		call.start.id, err = call.mount.readStartID(files)
 	}
 	switch caller := call.Caller; {
 	case server.HasRootSquash:

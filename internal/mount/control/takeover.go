@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/moby/sys/mountinfo"
-
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
@@ -69,9 +67,9 @@ func (table *callTable) getSuspended() bool {
 
 // exchangeAcrossTakeover is exchangeMessages that repeats a call which has not begun. A reset or a broken pipe means that the request was not read, as in
 // the backlog of a socket that is closed.
-func exchangeAcrossTakeover(ctx context.Context, mount *mountinfo.Info, message request, report func(volume.Progress)) (final response, err error) {
+func exchangeAcrossTakeover(ctx context.Context, start *openedPath, message request, report func(volume.Progress)) (final response, err error) {
 	for resetCount := 0; ; {
-		final, err = exchangeMessages(ctx, mount, message, report)
+		final, err = exchangeMessages(ctx, start, message, report)
 		isReset := errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 		if isReset {
 			resetCount++

@@ -122,7 +122,10 @@ func (methods *placement) changeTree(ctx context.Context, call *Call, requested 
 	}
 	call.resolvedID, call.resolvedPath, call.unresolvedName = top, path, ""
 	// The caller sees another file system there, and the command would change the entries that it covers.
-	if err := call.mount.checkNoNestedMountPoint(path); err != nil {
+	if err = call.mount.checkNoNestedMountPoint(path); err == nil && requested.Removes {
+		err = call.mount.checkNoMountPoint(path)
+	}
+	if err != nil {
 		return result, err
 	}
 	changed, err := methods.volume.ChangeTree(ctx, top, name, change)
