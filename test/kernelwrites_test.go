@@ -141,6 +141,15 @@ func checkWriteClearsPrivileges(t *testing.T, local, remote string) {
 		_, err := unix.Getxattr(remote, "security.capability", nil)
 		expectErrno(t, fmt.Sprint("getxattr after a write by user ", user), err, syscall.ENODATA)
 	}
+	// The kernel has not seen the bits, and root has opened the descriptor.
+	for _, mode := range []uint32{0, unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE} {
+		var status unix.Stat_t
+		harness.RequireNoError(t, errors.Join(unix.Fstat(int(file.Fd()), &status), unix.Chmod(remote, 0o6777)))
+		harness.RequireNoError(t, errors.Join(runAsUser(65534, func() error { return unix.Fallocate(int(file.Fd()), mode, 0, 1) }), unix.Stat(remote, &status)))
+		if status.Mode&0o7777 != 0o777 {
+			t.Errorf("fallocate with mode %d by another user left the mode %o, expected 777", mode, status.Mode&0o7777)
+		}
+	}
 }
 
 // The calls have 1 MiB in 1,024 unaligned segments.

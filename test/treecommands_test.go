@@ -21,14 +21,14 @@ import (
 const mixedTreeScript = `
 mkdir -p outside top/plain/deep/deeper top/sticky top/readonly/sub top/unreadable top/unreadable-empty top/unsearchable/sub top/foreign top/shared
 echo data | tee outside/file top/plain/a top/plain/deep/b top/sticky/own top/sticky/foreign top/readonly/c top/readonly/sub/d \
-	top/unreadable/e top/unsearchable/f top/foreign/g top/shared/h top/setid 'top/two words' >/dev/null
+	top/unreadable/e top/unsearchable/f top/foreign/g top/shared/h top/setid top/foreign-setid 'top/two words' >/dev/null
 head -c 100000 /dev/zero >top/plain/large
 mkfifo top/fifo
 ln outside/file top/hard; ln top/plain/a top/plain/a2; ln top/plain/a top/shared/a3
 ln -s ../outside top/directory-link; ln -s ../outside/file top/file-link; ln -s missing top/dangling; ln -s top link
-chown -hR 2001:2001 . ; chown 2002:2002 top/sticky top/sticky/foreign top/foreign top/foreign/g top/shared/h
+chown -hR 2001:2001 . ; chown 2002:2002 top/sticky top/sticky/foreign top/foreign top/foreign/g top/shared/h top/foreign-setid
 chmod 1777 top/sticky; chmod 555 top/readonly; chmod 300 top/unreadable top/unreadable-empty; chmod 600 top/unsearchable
-chmod 2775 top/shared; chmod 6755 top/setid`
+chmod 2775 top/shared; chmod 6755 top/setid; chmod 6777 top/foreign-setid`
 
 // failurePattern matches the path and the cause in a message of coreutils or of roamfs.
 var failurePattern = regexp.MustCompile(`(?m)^[^'"\n]*['"]([^'"]+)['"]: (?:.*: )?([^:\n]+)$`)
@@ -87,7 +87,7 @@ func TestTreeCommandsAgreeWithCoreutils(t *testing.T) {
 	commands := []string{
 		"rm -r top", "rm -r link top/hard top/plain/", "rm -r missing top/fifo/", "rm -rf missing top/sticky top/readonly/sub",
 		"chmod -R g+w,o-rx top", "chmod -R u+rwX link", "chmod -R 600 top", "chmod -R 750 top/shared top/file-link",
-		"chown -R :3000 top", "chown -R 2002:2002 top/plain link top/setid", "chown -R :3000 link/",
+		"chown -R :3000 top", "chown -R 2002:2002 top/plain link top/setid", "chown -R :3000 link/", "chmod -R ug-s top",
 	}
 	for index, command := range commands {
 		for _, uid := range []uint32{0, firstUID} {

@@ -163,7 +163,7 @@ func (fs *fileSystem) allocateRange(request request) error {
 
 func (fs *fileSystem) extendFile(request request, file *openFile, size uint64) error {
 	extension := fs.cache.BeginExtension(request.id, size, fs.beginLockedCall(request, request.id))
-	ctx := uninterruptible
+	ctx := volume.WithActualCaller(uninterruptible, request.getCaller)
 	if file.isSynchronous {
 		ctx = volume.WithSynchronousChange(ctx)
 	}

@@ -29,7 +29,7 @@ type rangeChange struct {
 // changeRange runs apply with the steps of a write that keep the kernel's pages, its size and the stores of mappings coherent.
 func (fs *fileSystem) changeRange(change rangeChange, apply func(ctx context.Context) error) (*kernelcache.Write, error) {
 	request, id := change.request, change.request.id
-	ctx := fs.requireDatabaseLocks(change.file.lockOptions.applyToAccess(uninterruptible), fs.cache.ListDentries(request.NodeId), request.holdsLock)
+	ctx := fs.requireDatabaseLocks(change.file.lockOptions.applyToAccess(volume.WithActualCaller(uninterruptible, request.getCaller)), fs.cache.ListDentries(request.NodeId), request.holdsLock)
 	if change.file.isSynchronous {
 		ctx = volume.WithSynchronousChange(ctx)
 	}

@@ -21,9 +21,20 @@ func WithSetIDRight(ctx context.Context, hasRight bool) context.Context {
 	return context.WithValue(ctx, setIDRightKey{}, hasRight)
 }
 
+type actualCallerKey struct{}
+
+// WithActualCaller returns a context whose changes keep the set-ID bits by the right of the result of getCaller, who may have got the
+// descriptor from another user. getCaller runs only for a file with privileges.
+func WithActualCaller(ctx context.Context, getCaller func() *pb.Credentials) context.Context {
+	return context.WithValue(ctx, actualCallerKey{}, getCaller)
+}
+
 // getClearedPrivileges returns what a change of a file's content by caller removes, as on Linux.
 func (volume *Volume) getClearedPrivileges(ctx context.Context, caller *pb.Credentials) *pb.Privileges {
 	hasRight, isKnown := ctx.Value(setIDRightKey{}).(bool)
+	if getCaller, hasCaller := ctx.Value(actualCallerKey{}).(func() *pb.Credentials); hasCaller {
+		caller = getCaller()
+	}
 	if !isKnown {
 		hasRight = permission.HasCapability(caller, unix.CAP_FSETID)
 	}

@@ -70,7 +70,26 @@ type treeEntry struct {
 	// directory is 0 for a top without a name.
 	directory uint64
 	name      []byte
-	path      string
+	isTop     bool
+	// directoryPath is relative to the top. The entries of a directory share it.
+	directoryPath string
+}
+
+// getPath returns the path from the top, which is empty for that.
+func (entry *treeEntry) getPath() string {
+	if entry.isTop {
+		return ""
+	}
+	return joinLimitedPath(entry.directoryPath, string(entry.name))
+}
+
+// joinLimitedPath is path.Join whose result ends in "..." after fragment.MaxAuditedTextBytes, since nothing limits the depth of a tree.
+func joinLimitedPath(directory, name string) string {
+	joined := path.Join(directory, name)
+	if len(joined) > fragment.MaxAuditedTextBytes {
+		return joined[:fragment.MaxAuditedTextBytes] + "..."
+	}
+	return joined
 }
 
 // treeChanger is one call of ChangeTree. Its methods that return isComplete have recorded a failure if that is false.
@@ -85,10 +104,14 @@ type treeChanger struct {
 	tasks, inspectSlots, changeSlots *semaphore.Weighted
 	descendants                      descendantCache
 	batches                          changeBatcher
+	// descent and earlierIDs, the sorted fragments that previous passes have changed, are constant during a pass.
+	descent    pb.Descent
+	earlierIDs []uint64
 
 	mutex    sync.Mutex
 	progress Progress
 	result   TreeChangeResult
+	pass     treePass
 }
 
 // newCommandVolume returns a small Volume with another mount ID, for the changes of one command.
@@ -116,24 +139,34 @@ func (volume *Volume) ChangeTree(ctx context.Context, top uint64, name Name, cha
 	changer := &treeChanger{
 		TreeChange: change, ctx: ctx, sendCtx: sendCtx,
 		tasks: semaphore.NewWeighted(maxTreeTaskCount), inspectSlots: semaphore.NewWeighted(maxInspectedCount), changeSlots: semaphore.NewWeighted(maxSentChangeCount),
-		volume: volume.newCommandVolume(),
+		volume: volume.newCommandVolume(), descent: pb.Descent_DESCENT_ALL, pass: treePass{shapes: map[uint64]listedShape{}},
 	}
 	if changer.topPath = volume.FormatPath(top); name.Directory != 0 {
 		changer.topPath = volume.session.FormatChildPath(name.Directory, name.Name)
 	}
 	defer changer.volume.Close(volume.background) //nolint:errcheck // It has buffered nothing.
-	grants, err := changer.inspectFragments([]uint64{top})
-	if err != nil {
-		return TreeChangeResult{}, err
+	topEntry := &treeEntry{Grant: &pb.Grant{Inode: &pb.Inode{Id: top}}, directory: name.Directory, name: []byte(name.Name), isTop: true}
+	err := changer.visitTop(topEntry)
+	if err == nil && !change.isRemoval() {
+		err = changer.repeatPasses(topEntry)
 	}
-	changer.visitEntries(nil, []*treeEntry{{Grant: grants[0], directory: name.Directory, name: []byte(name.Name)}})
 	if sendCtx.Err() != nil {
 		return changer.result, fmt.Errorf("changes without a reply after %v may still take effect: %w", TreeDrainTimeout, session.NewInterruptError(ctx))
 	}
 	if ctx.Err() != nil {
 		return changer.result, session.NewInterruptError(ctx)
 	}
-	return changer.result, nil
+	return changer.result, err
+}
+
+// visitTop makes one pass. Of the grant of top, it needs only the ID.
+func (changer *treeChanger) visitTop(top *treeEntry) error {
+	grants, err := changer.inspectFragments([]uint64{top.Inode.Id}, changer.descent)
+	if err == nil {
+		top.Grant = grants[0]
+		changer.visitEntries(nil, []*treeEntry{top})
+	}
+	return err
 }
 
 // taskGroup joins the tasks that work on one directory.
@@ -176,13 +209,13 @@ func (group *taskGroup) waitForTasks() (isComplete bool) {
 }
 
 // inspectFragments returns a grant for the first of ids, and for others of its owner. It fails with ESTALE if that is deleted.
-func (changer *treeChanger) inspectFragments(ids []uint64) ([]*pb.Grant, error) {
+func (changer *treeChanger) inspectFragments(ids []uint64, descent pb.Descent) ([]*pb.Grant, error) {
 	weight := int64(max(len(ids), minInspectWeight))
 	if changer.inspectSlots.Acquire(changer.ctx, weight) != nil {
 		return nil, session.NewInterruptError(changer.ctx)
 	}
 	defer changer.inspectSlots.Release(weight)
-	reply, err := changer.volume.inspectFirst(changer.ctx, &pb.Inspect{Fragments: ids, SumsSlices: true, Descent: pb.Descent_DESCENT_ALL})
+	reply, err := changer.volume.inspectFirst(changer.ctx, &pb.Inspect{Fragments: ids, SumsSlices: true, Descent: descent})
 	changer.descendants.addGrants(reply.GetDescendants())
 	return reply.GetGrants(), err
 }
@@ -195,11 +228,11 @@ func (changer *treeChanger) visitEntries(parent *treeEntry, entries []*treeEntry
 	for _, entry := range entries {
 		switch isLink := entry.Inode.Mode&syscall.S_IFMT == syscall.S_IFLNK; {
 		case fragment.IsSealed(entry.Inode.Id):
-			group.hasFailed.Store(!changer.recordFailure(TreeFailure{Path: entry.path, Err: syscall.EROFS}))
+			group.hasFailed.Store(!changer.recordFailure(TreeFailure{Path: entry.getPath(), Err: syscall.EROFS}))
 		case fragment.IsDirectory(entry.Inode.Id):
 			changer.queueTask(&group, func() bool { return changer.visitDirectory(entry) })
 		case isLink && changer.Mode != nil:
-			changer.addProgress([]*treeEntry{entry}, true)
+			changer.recordChanges([]*treeEntry{entry})
 		case changer.isRemoval() && !hasSameOwner(parent, entry):
 			changer.queueTask(&group, func() bool { return changer.mutateEntry(entry) })
 		default:
@@ -223,6 +256,7 @@ func (changer *treeChanger) visitDirectory(directory *treeEntry) (isComplete boo
 	mode := directory.Inode.Mode
 	changeDirectory := func() bool { return changer.changeEntries([]*treeEntry{directory}) }
 	switch {
+	case changer.wasChangedEarlier(directory.Inode.Id):
 	case changer.Mode != nil:
 		changedMode := mode&syscall.S_IFMT | changer.Mode.ComputeMode(mode)
 		if changer.getAccess(directory, changedMode) == changer.getAccess(directory, mode) {
@@ -239,7 +273,7 @@ func (changer *treeChanger) visitDirectory(directory *treeEntry) (isComplete boo
 	case changer.isRemoval() && directory.Inode.EntryCount == 0:
 		isComplete = true
 	default:
-		isComplete = changer.recordFailure(TreeFailure{Path: directory.path, IsListing: true, Err: syscall.EACCES})
+		isComplete = changer.recordFailure(TreeFailure{Path: directory.getPath(), IsListing: true, Err: syscall.EACCES})
 	}
 	if changer.isRemoval() {
 		return isComplete && changer.mutateEntry(directory)
@@ -264,13 +298,15 @@ func (changer *treeChanger) visitChildren(directory *treeEntry, access permissio
 	if errors.Is(err, syscall.ESTALE) {
 		return true
 	} else if err != nil {
-		return changer.recordFailure(TreeFailure{Path: directory.path, IsListing: true, Err: err})
+		return changer.recordFailure(TreeFailure{Path: directory.getPath(), IsListing: true, Err: err})
 	}
+	changer.recordPass(func(pass *treePass) { pass.shapes[directory.Inode.Id] = getShape(listing.Inode) })
 	var group taskGroup
 	entriesByShard := map[uint32][]*pb.Entry{}
 	for _, entry := range listing.Entries {
-		shard := fragment.GetShard(entry.Child)
-		entriesByShard[shard] = append(entriesByShard[shard], entry)
+		if shard := fragment.GetShard(entry.Child); fragment.IsDirectory(entry.Child) || !changer.wasChangedEarlier(entry.Child) {
+			entriesByShard[shard] = append(entriesByShard[shard], entry)
+		}
 	}
 	for _, entries := range entriesByShard {
 		if access&permission.Search == 0 {
@@ -289,7 +325,7 @@ func (changer *treeChanger) inspectChildren(directory *treeEntry, remaining []*p
 	var group taskGroup
 	visitFound := func(grants []*pb.Grant) {
 		var found []*treeEntry
-		found, remaining = matchGrants(directory, remaining, grants)
+		found, remaining = changer.matchGrants(directory, remaining, grants)
 		visit := func() bool { return changer.visitEntries(directory, found) }
 		if len(remaining) == 0 {
 			changer.queueTask(&group, visit)
@@ -300,7 +336,7 @@ func (changer *treeChanger) inspectChildren(directory *treeEntry, remaining []*p
 	known, _ := changer.descendants.takeGrants(listChildren(remaining))
 	visitFound(known)
 	for refusalCount := 0; len(remaining) > 0; {
-		grants, err := changer.inspectFragments(listChildren(remaining))
+		grants, err := changer.inspectFragments(listChildren(remaining), changer.descent)
 		if err == nil && grants[0].Inode.Id == remaining[0].Child {
 			visitFound(grants)
 			continue
@@ -325,32 +361,27 @@ func listChildren(entries []*pb.Entry) (ids []uint64) {
 }
 
 // matchGrants returns the entries of directory whose children have a grant, and those without one. It drops those that
-// another program has renamed or removed since the listing: their fragments may be outside the tree by now.
-func matchGrants(directory *treeEntry, entries []*pb.Entry, grants []*pb.Grant) (found []*treeEntry, remaining []*pb.Entry) {
+// another program has moved or removed since the listing: their fragments may be outside the tree by now.
+func (changer *treeChanger) matchGrants(directory *treeEntry, entries []*pb.Entry, grants []*pb.Grant) (found []*treeEntry, remaining []*pb.Entry) {
 	grantsByID := map[uint64]*pb.Grant{}
 	for _, grant := range grants {
 		grantsByID[grant.Inode.Id] = grant
 	}
+	directoryPath := directory.getPath()
 	for _, entry := range entries {
-		child := &treeEntry{Grant: grantsByID[entry.Child], directory: directory.Inode.Id, name: entry.Name, path: path.Join(directory.path, string(entry.Name))}
+		child := &treeEntry{Grant: grantsByID[entry.Child], directory: directory.Inode.Id, name: entry.Name, directoryPath: directoryPath}
 		if child.Grant == nil {
 			remaining = append(remaining, entry)
-		} else if child.hasName() {
+		} else if changer.isStillListed(child, child.Inode) {
 			found = append(found, child)
 		}
 	}
 	return found, remaining
 }
 
-func (entry *treeEntry) hasName() bool {
-	return entry.directory == 0 || slices.ContainsFunc(entry.Inode.Links, func(link *pb.ParentLink) bool {
-		return link.Directory == entry.directory && string(link.Name) == string(entry.name)
-	})
-}
-
 func (changer *treeChanger) failChildren(directory *treeEntry, entries []*pb.Entry, err error) (isComplete bool) {
 	for _, entry := range entries {
-		changer.recordFailure(TreeFailure{Path: path.Join(directory.path, string(entry.Name)), Err: err})
+		changer.recordFailure(TreeFailure{Path: joinLimitedPath(directory.getPath(), string(entry.Name)), Err: err})
 	}
 	return false
 }
@@ -364,6 +395,16 @@ func (changer *treeChanger) recordFailure(failure TreeFailure) (isComplete bool)
 	return false
 }
 
+// recordChanges follows the change of entries.
+func (changer *treeChanger) recordChanges(entries []*treeEntry) {
+	changer.addProgress(entries, true)
+	changer.recordPass(func(pass *treePass) {
+		for _, entry := range entries {
+			pass.changedIDs = append(pass.changedIDs, entry.Inode.Id)
+		}
+	})
+}
+
 // addProgress counts entries as found or, with isDone, as changed.
 func (changer *treeChanger) addProgress(entries []*treeEntry, isDone bool) {
 	changer.mutex.Lock()
@@ -373,7 +414,9 @@ func (changer *treeChanger) addProgress(entries []*treeEntry, isDone bool) {
 		count, byteCount = &changer.progress.DoneFragments, &changer.progress.DoneBytes
 	}
 	for _, entry := range entries {
-		*count, *byteCount = *count+1, *byteCount+entry.Inode.Size
+		if !changer.wasChangedEarlier(entry.Inode.Id) {
+			*count, *byteCount = *count+1, *byteCount+entry.Inode.Size
+		}
 	}
 	if changer.Report != nil {
 		changer.Report(changer.progress)

@@ -2,7 +2,6 @@ package volume
 
 import (
 	"errors"
-	"path"
 	"slices"
 	"sync"
 	"syscall"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -24,34 +24,34 @@ type changeBatcher struct {
 }
 
 type changeBatch struct {
-	request *pb.ChangeBatch
-	// isApplied, which is indexed like the changes of request, and err are set before done is closed.
+	entries []*treeEntry
+	// isApplied, which is indexed like entries, and err are set before done is closed.
 	isApplied []bool
 	err       error
 	done      chan struct{}
 }
 
-// applyChanges returns which of the changes of part the owner has applied. The first caller of a batch sends it.
-func (batcher *changeBatcher) applyChanges(key batchKey, part *pb.ChangeBatch, send func(*pb.ChangeBatch) (*pb.Reply, error)) (isApplied []bool, err error) {
+// applyChanges returns which of the entries of part the owner has changed. The first caller of a batch sends it.
+func (batcher *changeBatcher) applyChanges(key batchKey, part []*treeEntry, send func([]*treeEntry) (*pb.Reply, error)) (isApplied []bool, err error) {
 	batcher.mutex.Lock()
 	batch := batcher.open[key]
-	if batch == nil || len(batch.request.Changes)+len(part.Changes) > fragment.MaxBatchedChangeCount {
-		if batch = (&changeBatch{request: new(pb.ChangeBatch), done: make(chan struct{})}); batcher.open == nil {
+	if batch == nil || len(batch.entries)+len(part) > fragment.MaxBatchedChangeCount {
+		if batch = (&changeBatch{done: make(chan struct{})}); batcher.open == nil {
 			batcher.open = map[batchKey]*changeBatch{}
 		}
 		batcher.open[key] = batch
 	}
-	offset := len(batch.request.Changes)
-	batch.request.Changes, batch.request.Paths = append(batch.request.Changes, part.Changes...), append(batch.request.Paths, part.Paths...)
+	offset := len(batch.entries)
+	batch.entries = append(batch.entries, part...)
 	batcher.mutex.Unlock()
 	if offset == 0 {
 		batcher.sendBatch(key, batch, send)
 	}
 	<-batch.done
-	return batch.isApplied[offset : offset+len(part.Changes)], batch.err
+	return batch.isApplied[offset : offset+len(part)], batch.err
 }
 
-func (batcher *changeBatcher) sendBatch(key batchKey, batch *changeBatch, send func(*pb.ChangeBatch) (*pb.Reply, error)) {
+func (batcher *changeBatcher) sendBatch(key batchKey, batch *changeBatch, send func([]*treeEntry) (*pb.Reply, error)) {
 	defer close(batch.done)
 	time.Sleep(changeBatchDelay)
 	batcher.mutex.Lock()
@@ -59,8 +59,8 @@ func (batcher *changeBatcher) sendBatch(key batchKey, batch *changeBatch, send f
 		delete(batcher.open, key)
 	}
 	batcher.mutex.Unlock()
-	reply, err := send(batch.request)
-	if batch.isApplied = make([]bool, len(batch.request.Changes)); !errors.Is(err, syscall.ESTALE) { // That is about the first fragment only.
+	reply, err := send(batch.entries)
+	if batch.isApplied = make([]bool, len(batch.entries)); !errors.Is(err, syscall.ESTALE) { // That is about the first fragment only.
 		batch.err = err
 	}
 	for _, index := range reply.GetTree().GetAppliedChanges() {
@@ -77,42 +77,53 @@ func (changer *treeChanger) acquireChangeSlots(changeCount int) (release func(),
 	return func() { changer.changeSlots.Release(weight) }, nil
 }
 
-func (changer *treeChanger) sendChanges(batch *pb.ChangeBatch) (*pb.Reply, error) {
-	release, err := changer.acquireChangeSlots(len(batch.Changes))
+// sendChanges builds the request once that is admitted, so that the slots also bound the memory of its paths.
+func (changer *treeChanger) sendChanges(entries []*treeEntry) (*pb.Reply, error) {
+	release, err := changer.acquireChangeSlots(len(entries))
 	if err != nil {
 		return nil, err
 	}
 	defer release()
+	batch := new(pb.ChangeBatch)
+	for _, entry := range entries {
+		change := &pb.BatchedChange{Fragment: entry.Inode.Id, Version: entry.Inode.Version}
+		if changer.isRemoval() {
+			change.Kind = &pb.BatchedChange_Removed{Removed: &pb.ParentLink{Directory: entry.directory, Name: entry.name}}
+		} else {
+			change.Kind = &pb.BatchedChange_SetAttributes{SetAttributes: changer.buildAttributes(entry.Inode)}
+		}
+		batch.Changes, batch.Paths = append(batch.Changes, change), append(batch.Paths, changer.getFullPath(entry))
+	}
 	request := &pb.TreeRequest{Credentials: changer.Caller, Kind: &pb.TreeRequest_ChangeBatch{ChangeBatch: batch}}
 	return changer.volume.session.Call(changer.sendCtx, &pb.Message{Fragment: batch.Changes[0].Fragment, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_TreeRequest{TreeRequest: request}})
 }
 
 // changeEntries changes entries, which have one shard and one owner, in a batch, and then each that the batch has skipped by itself.
 func (changer *treeChanger) changeEntries(entries []*treeEntry) (isComplete bool) {
-	changes, paths := make([]*pb.BatchedChange, len(entries)), make([][]byte, len(entries))
-	for index, entry := range entries {
-		paths[index] = changer.getFullPath(entry)
-		changes[index] = &pb.BatchedChange{Fragment: entry.Inode.Id, Version: entry.Inode.Version}
-		if changer.isRemoval() {
-			changes[index].Kind = &pb.BatchedChange_Removed{Removed: &pb.ParentLink{Directory: entry.directory, Name: entry.name}}
-		} else {
-			changes[index].Kind = &pb.BatchedChange_SetAttributes{SetAttributes: changer.buildAttributes(entry.Inode)}
-		}
-	}
-	isApplied, err := changer.batches.applyChanges(batchKey{fragment.GetShard(changes[0].Fragment), entries[0].OwnerSite}, &pb.ChangeBatch{Changes: changes, Paths: paths}, changer.sendChanges)
 	var group taskGroup
+	entries = slices.DeleteFunc(entries, func(entry *treeEntry) bool {
+		isForbidden := !changer.mayChangeMode(entry.Inode)
+		if isForbidden {
+			group.hasFailed.Store(!changer.recordFailure(TreeFailure{Path: entry.getPath(), Err: syscall.EPERM}))
+		}
+		return isForbidden
+	})
+	if len(entries) == 0 {
+		return false
+	}
+	isApplied, err := changer.batches.applyChanges(batchKey{fragment.GetShard(entries[0].Inode.Id), entries[0].OwnerSite}, entries, changer.sendChanges)
 	var applied []*treeEntry
 	for index, entry := range entries {
 		switch {
 		case isApplied[index]:
 			applied = append(applied, entry)
 		case err != nil:
-			group.hasFailed.Store(!changer.recordFailure(TreeFailure{Path: entry.path, Err: err}))
+			group.hasFailed.Store(!changer.recordFailure(TreeFailure{Path: entry.getPath(), Err: err}))
 		default:
 			changer.startTask(&group, func() bool { return changer.mutateEntry(entry) })
 		}
 	}
-	changer.addProgress(applied, true)
+	changer.recordChanges(applied)
 	return group.waitForTasks()
 }
 
@@ -135,11 +146,31 @@ func (changer *treeChanger) mutateEntry(entry *treeEntry) (isComplete bool) {
 	} else {
 		err = changer.setEntryAttributes(entry)
 	}
-	if err != nil && !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.ENOENT) {
-		return changer.recordFailure(TreeFailure{Path: entry.path, Err: err})
+	switch {
+	case err == nil:
+		changer.recordChanges([]*treeEntry{entry})
+	case !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.ENOENT):
+		return changer.recordFailure(TreeFailure{Path: entry.getPath(), Err: err})
+	case entry.isTop && changer.isRemoval() && changer.isLinkedDirectory(entry.Inode.Id): // No parent's removal reports that it remains.
+		return changer.recordFailure(TreeFailure{Err: syscall.ENOENT})
+	default:
+		changer.addProgress([]*treeEntry{entry}, true)
 	}
-	changer.addProgress([]*treeEntry{entry}, true)
 	return true
+}
+
+// isLinkedDirectory reports whether id is a directory that is not known to be removed.
+func (changer *treeChanger) isLinkedDirectory(id uint64) bool {
+	if !fragment.IsDirectory(id) {
+		return false
+	}
+	current, err := changer.volume.inspectFragment(changer.ctx, id)
+	return !errors.Is(err, syscall.ESTALE) && (err != nil || len(current.Inode.Links) > 0)
+}
+
+// mayChangeMode is the check of chmod(2). The owner also admits a writer's removal of set-ID bits, which a kernel sends for fallocate(2).
+func (changer *treeChanger) mayChangeMode(inode *pb.Inode) bool {
+	return changer.Mode == nil || permission.HasOwnerRights(changer.Caller, inode.Uid, inode.Gid)
 }
 
 // removeEntry gives session.ErrConflict, which is ESTALE, if the name no longer has that fragment. If it has another,
@@ -156,8 +187,11 @@ func (changer *treeChanger) setEntryAttributes(entry *treeEntry) error {
 	if err != nil {
 		return err
 	}
-	if renamed := (&treeEntry{Grant: current, directory: entry.directory, name: entry.name}); !renamed.hasName() {
+	if !changer.isStillListed(entry, current.Inode) {
 		return session.ErrConflict
+	}
+	if !changer.mayChangeMode(current.Inode) {
+		return syscall.EPERM
 	}
 	change := changer.buildAttributes(entry.Inode)
 	if change.Mode != nil && !slices.Contains([]uint32{entry.Inode.Mode & permissionMask, change.GetMode()}, current.Inode.Mode&permissionMask) {
@@ -167,7 +201,7 @@ func (changer *treeChanger) setEntryAttributes(entry *treeEntry) error {
 }
 
 func (changer *treeChanger) getFullPath(entry *treeEntry) []byte {
-	return []byte(path.Join(changer.topPath, entry.path))
+	return []byte(joinLimitedPath(changer.topPath, entry.getPath()))
 }
 
 func (changer *treeChanger) sendMutation(entry *treeEntry, mutation *pb.Mutation) error {

@@ -49,3 +49,10 @@ const (
 
 // MaxBatchedChangeCount is the length of the longest pb.ChangeBatch.
 const MaxBatchedChangeCount = 512
+
+const (
+	// MaxAuditedTextBytes bounds each value of an audit record that a client chooses.
+	MaxAuditedTextBytes = 8 << 10
+	// MaxMountMessageBytes has room for a commit of MaxSliceCount slices. A node closes the connection of a mount that sends more.
+	MaxMountMessageBytes = 32 << 20
+)

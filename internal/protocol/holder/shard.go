@@ -2,12 +2,15 @@ package holder
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/listing"
 	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
@@ -188,7 +191,8 @@ func (shard *shard) listRequestsLocked() []*request {
 }
 
 func (shard *shard) admitRequest(pending *request) (leader uint32, isAdmitted bool) {
-	now := shard.env.Now()
+	const maxRequestBytes = fragment.MaxMountMessageBytes - 1<<10 // sendMessage adds the addresses.
+	now, byteCount := shard.env.Now(), pending.message.SizeVT()
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if !pending.message.GetLoad().GetIsForSite() && pending.message.GetWorkingSet() == nil { // These bring no lease to renew.
@@ -200,6 +204,11 @@ func (shard *shard) admitRequest(pending *request) (leader uint32, isAdmitted bo
 	}
 	if shard.isUnreachable {
 		shard.refuseRequestLocked(pending)
+		return 0, false
+	}
+	if byteCount > maxRequestBytes {
+		detail := fmt.Sprintf("the request has %d bytes, and the limit is %d", byteCount, maxRequestBytes)
+		shard.failRequestLocked(pending, &pb.Reply{Code: pb.Code_CODE_ERRNO, Errno: uint32(syscall.EMSGSIZE), Detail: detail})
 		return 0, false
 	}
 	pending.admittedAt = now

@@ -19,11 +19,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/topology/audit"
 )
 
-const (
-	auditDirectoryName = "audit"
-	// maxAuditedTextBytes bounds each value that a client chooses.
-	maxAuditedTextBytes = 8 << 10
-)
+const auditDirectoryName = "audit"
 
 // openAuditLog precedes all that adds records, so the log is closed after that.
 func (node *Node) openAuditLog(config *Config) {
@@ -38,7 +34,7 @@ func (node *Node) openAuditLog(config *Config) {
 	})
 }
 
-func limitText(text []byte) []byte { return text[:min(len(text), maxAuditedTextBytes)] }
+func limitText(text []byte) []byte { return text[:min(len(text), fragment.MaxAuditedTextBytes)] }
 
 // stampChange adds the sender to a change that its owner will record. A client can omit the paths, but not the record.
 func (router *router) stampChange(conn *transport.Conn, message *pb.Message) {
@@ -137,7 +133,7 @@ func (node *Node) recordAdminRequest(conn *transport.Conn, request *pb.AdminRequ
 		return
 	}
 	if parameters != nil {
-		if text, err := (protojson.MarshalOptions{UseProtoNames: true}).Marshal(parameters); err == nil && len(text) <= maxAuditedTextBytes {
+		if text, err := (protojson.MarshalOptions{UseProtoNames: true}).Marshal(parameters); err == nil && len(text) <= fragment.MaxAuditedTextBytes {
 			record.Parameters = text
 		}
 	}

@@ -9,12 +9,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 )
 
-// Limits of what a mount sends to a shard.
-const (
-	// maxMountMessageBytes has room for a commit of fragment.MaxSliceCount slices.
-	maxMountMessageBytes = 32 << 20
-)
-
 // authorizeMessage checks that the holder of a mount certificate may send message, and applies
 // root squash to it.
 func authorizeMessage(identity pki.Identity, message *pb.Message) error {

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/schema"
@@ -114,8 +115,8 @@ func decodeMessage(payload []byte) (*pb.Message, error) {
 
 // decodeMountMessage is decodeMessage for a sender that is not trusted.
 func decodeMountMessage(payload []byte) (*pb.Message, error) {
-	if len(payload) > maxMountMessageBytes {
-		return nil, fmt.Errorf("the message has %d bytes, the limit for a mount is %d", len(payload), maxMountMessageBytes)
+	if len(payload) > fragment.MaxMountMessageBytes {
+		return nil, fmt.Errorf("the message has %d bytes, the limit for a mount is %d", len(payload), fragment.MaxMountMessageBytes)
 	}
 	message := &pb.Message{}
 	if err := schema.Decode(message, payload); err != nil {
