@@ -216,6 +216,9 @@ check_mutant lock-revocation-at-proxy RandomLocks 'conflicts with|lost its deleg
 check_mutant lock-generation EachStepOfLockRevocation 'conflicts with|fenced lock|is_fenced true' \
   protocol/state/lockdelegation.go 'inode.LockGeneration > generation' 'false'
 
+check_mutant outdated-inheritance NewDirectoryInherits 'appeared after a change of its parent' \
+  protocol/state/change.go 'required != nil && *required != inode.InheritanceVersion' 'required != nil && false'
+
 check_mutant trash-keeps-local-extent RandomTrash 'references the missing extent' \
   protocol/shard/trash.go 'isReleased(verdicts[index]) && trash.view.IsInTrash(claim.Extent)' 'claim == nil'
 

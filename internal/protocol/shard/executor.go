@@ -33,6 +33,8 @@ type execution struct {
 	isAtomic bool
 	// checkOrigin, if not nil, can fail local operations after all their waits.
 	checkOrigin func() (failure *pb.Reply)
+	// replan, if not nil, precedes each attempt, and replaces operations if they are outdated.
+	replan func() (failure *pb.Reply)
 }
 
 // executeFunc is executor.executeOwn, for the components that the executor depends on.
@@ -70,6 +72,11 @@ func (executor *executor) executeOperations(run *execution) (*state.Result, *pb.
 		}
 		if !executor.view.IsOwned(run.operations[0].Fragment) {
 			return nil, makeCode(pb.Code_CODE_NOT_OWNER)
+		}
+		if run.replan != nil {
+			if failure := run.replan(); failure != nil {
+				return executor.recordFailure(run, failure)
+			}
 		}
 		result, failure := executor.attemptExecution(run)
 		if failure != nil {

@@ -90,6 +90,8 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 	run.origin.SharesTrashContent = run.origin.TrashRetentionNs != 0
 	if create := mutation.GetCreate(); create.GetFile() != 0 {
 		run.timeNs = create.TimeNs
+	} else if create != nil { // The write lease of a buffered create keeps other mounts from changing its directory.
+		run.replan = func() *pb.Reply { return server.replanCreate(run, mutation) }
 	}
 	thaw := func() {}
 	if !mutation.IsTreeChange {
@@ -138,6 +140,19 @@ func (server *mutationServer) planCurrentOperations(id uint64, mutation *pb.Muta
 		operation.IsImplicit = operation.Fragment == current.Child
 	}
 	return operations, errno
+}
+
+// replanCreate plans a create for what its directory passes on now, and makes it fail with CODE_BUSY if that changes before its commit.
+func (server *mutationServer) replanCreate(run *execution, mutation *pb.Mutation) (failure *pb.Reply) {
+	directory := server.view.GetHeader(run.operations[0].Fragment)
+	operations, errno := planOperations(mutation, directory)
+	if errno != 0 {
+		return makeErrno(errno)
+	}
+	if run.operations = operations; server.IsFormatActive(format.Version5) {
+		operations[0].RequiredInheritanceVersion = new(directory.InheritanceVersion)
+	}
+	return nil
 }
 
 // executeMutation adds to executeOperations the steps that only a mount's mutation needs.

@@ -22,6 +22,23 @@ func ChangesAttributes(operation *pb.Operation) bool {
 	return operation.GetSetAttributes() != nil || isACLChange(operation)
 }
 
+// inheritance is what decides the permissions of a directory's new entries. A create commits only while that is as it was planned.
+type inheritance struct {
+	defaultACL permission.ACL
+	isSetGID   bool
+	gid        uint32
+}
+
+func getInheritance(inode *pb.Inode) (inherited inheritance) {
+	if inode.Mode&syscall.S_IFMT != syscall.S_IFDIR {
+		return inherited
+	}
+	if inherited.defaultACL = permission.FindACL(inode, permission.DefaultACLXattr); inode.Mode&syscall.S_ISGID != 0 {
+		inherited.isSetGID, inherited.gid = true, inode.Gid
+	}
+	return inherited
+}
+
 // InheritPermissions completes the mode of the new inode, which has no extended attributes yet, and gives it its ACLs.
 // The default ACL of directory replaces the umask of caller.
 func InheritPermissions(caller *pb.Credentials, inode, directory *pb.Inode) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -110,10 +111,16 @@ func (edit *change) applyOperations(operations []*pb.Operation) error {
 		if !edit.isPrepared && operation.RequiredVersion != 0 && operation.RequiredVersion != inode.baseVersion {
 			return errConflict
 		}
-		dataVersion, permissions := inode.DataVersion, permission.GetAttributes(inode.Inode)
+		if required := operation.RequiredInheritanceVersion; !edit.isPrepared && required != nil && *required != inode.InheritanceVersion {
+			return errBusy
+		}
+		dataVersion, permissions, inherited := inode.DataVersion, permission.GetAttributes(inode.Inode), getInheritance(inode.Inode)
 		edit.copyToTrash(inode.Inode, operation)
 		if err := edit.applyOperation(inode, operation); err != nil {
 			return err
+		}
+		if getInheritance(inode.Inode) != inherited && edit.state.IsFormatActive(format.Version5) {
+			inode.InheritanceVersion++
 		}
 		edit.recordExposure(inode.Inode, permissions, operation)
 		if inode.DataVersion != dataVersion && inode.Id != edit.created {
