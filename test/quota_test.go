@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
 	"github.com/guhl-pictures/roamfs/internal/mount/control"
 	"github.com/guhl-pictures/roamfs/test/harness"
@@ -75,12 +77,6 @@ func TestQuotaHoldsAtAllSitesAndLosesNothingSaved(t *testing.T) {
 			_, err := file.WriteString("x")
 			return errors.Join(err, file.Close())
 		})
-		if err := os.WriteFile(directory+"/saved", []byte("new"), 0o644); !errors.Is(err, syscall.EDQUOT) {
-			t.Fatalf("a rewrite with O_TRUNC in %s gave %v, expected EDQUOT", directory, err)
-		}
-		truncated := openTestFile(t, directory+"/saved", os.O_WRONLY)
-		expectErrno(t, "ftruncate to 0 bytes in "+directory, truncated.Truncate(0), syscall.EDQUOT)
-		_ = truncated.Close() // It can report the refused bytes, as below.
 		// The refused bytes fail the file's saves until the kernel has released their descriptor.
 		waitForResult(t, "a write in place is saved", nil, func(int) error {
 			file := openTestFile(t, directory+"/saved", os.O_WRONLY)
@@ -121,6 +117,61 @@ func TestQuotaHoldsAtAllSitesAndLosesNothingSaved(t *testing.T) {
 	waitForResult(t, "mkdir fails", syscall.EDQUOT, func(attempt int) error { return os.Mkdir(fmt.Sprint(remote, "/far/directory", attempt), 0o755) })
 	requireScript(t, local, `"$0" quota clear .`)
 	waitForResult(t, "the quota has ended", nil, saveAtTokyo)
+}
+
+// startFullQuota returns a directory that stays above its quota whatever becomes of its file "scene". "inner" has a quota that it does not reach.
+func startFullQuota(t *testing.T, sceneSize int) (show string) {
+	cluster := startClusterForUsers(t, buildTrashTopology(1))
+	show = cluster.GetPath("vancouver-1", "show")
+	requireScript(t, cluster.GetPath("vancouver-1"), fmt.Sprintf(`mkdir -p show/inner outside/tree; touch outside/file outside/tree/file; cd show; head -c %d /dev/zero >scene
+		truncate -s 8M ballast; "$0" quota set . --bytes 4MiB; "$0" quota set inner --bytes 1GiB`, sceneSize))
+	for _, directory := range []string{show, show + "/inner"} {
+		waitForResult(t, "a create fails", syscall.EDQUOT, func(attempt int) error { return os.Mkdir(fmt.Sprint(directory, "/", attempt), 0o755) })
+	}
+	return show
+}
+
+func TestTruncatedFileRegainsItsSizeAtAQuota(t *testing.T) {
+	for _, size := range []int{1000, 300_000} {
+		scene := startFullQuota(t, size) + "/scene"
+		expectContent := func(description, expected string) {
+			t.Helper()
+			waitForResult(t, "the refused bytes are discarded", nil, func(int) error { return openTestFile(t, scene, os.O_WRONLY).Close() })
+			if content, err := os.ReadFile(scene); err != nil || string(content) != expected {
+				t.Fatalf("after %s, the file has %d bytes that start with %.10q (error %v), expected %d of %.10q", description, len(content), content, err, len(expected), expected)
+			}
+		}
+		harness.RequireNoError(t, os.WriteFile(scene, []byte(strings.Repeat("a", size)), 0o644))
+		expectContent("an overwrite", strings.Repeat("a", size))
+
+		harness.RequireNoError(t, errors.Join(os.Truncate(scene, 10), os.Truncate(scene, 0), os.WriteFile(scene, []byte(strings.Repeat("b", size)), 0o644)))
+		expectContent("an overwrite that follows two truncations", strings.Repeat("b", size))
+
+		expectErrno(t, "a larger overwrite", os.WriteFile(scene, []byte(strings.Repeat("c", size+1)), 0o644), syscall.EDQUOT)
+		expectContent("a larger overwrite", strings.Repeat("c", size))
+
+		_ = openTestFile(t, scene, os.O_RDONLY).Sync() // It reports that loss.
+
+		// A database rolls a refused transaction back in this way.
+		file := openTestFile(t, scene, os.O_RDWR)
+		_, err := file.WriteAt([]byte("dddd"), int64(size)-2)
+		expectErrno(t, "growth", errors.Join(err, file.Sync()), syscall.EDQUOT)
+		_, err = file.WriteAt([]byte("ee"), int64(size)-2)
+		harness.RequireNoError(t, errors.Join(err, file.Truncate(int64(size)), file.Sync(), file.Close()))
+		expectContent("a truncation of refused growth", strings.Repeat("c", size-2)+"ee")
+	}
+}
+
+func TestQuotaRefusesEachAdditionAndNoRenameInsideItsTree(t *testing.T) {
+	show := startFullQuota(t, 1000)
+	for _, script := range []string{`mv ../outside/file .`, `mv ../outside/tree inner`, `ln ../outside/file .`, `"$0" seal ../outside/tree --as snapshot`} {
+		expectScriptFailure(t, show, 0, script, "uota exceeded")
+	}
+	for _, paths := range [][2]string{{"/scene", "/../outside/file"}, {"/../outside/file", "/scene"}} {
+		expectErrno(t, "an exchange", unix.Renameat2(unix.AT_FDCWD, show+paths[0], unix.AT_FDCWD, show+paths[1], unix.RENAME_EXCHANGE), syscall.EDQUOT)
+	}
+	requireScript(t, show, `mv scene inner; mv inner/scene .; ln scene ../outside/link; mv scene renamed; touch ../outside/marker`)
+	waitForUsage(t, show+"/../outside", 3, 1, map[string]uint64{}) // The renamed file still counts at its first name.
 }
 
 func TestQuotaForgetsARemovedSite(t *testing.T) {

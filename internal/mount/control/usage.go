@@ -3,11 +3,13 @@ package control
 import (
 	"context"
 	"fmt"
+	"math"
 	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -42,7 +44,7 @@ type TreeUsage struct {
 
 func addSiteCount(sum *uint64, countsBySite map[string]uint64, site string, count int64) {
 	if count > 0 {
-		*sum, countsBySite[site] = *sum+uint64(count), uint64(count)
+		*sum, countsBySite[site] = min(*sum+uint64(count), math.MaxInt64), uint64(count)
 	}
 }
 
@@ -55,7 +57,7 @@ func (methods *placement) getUsage(ctx context.Context, call *Call, _ struct{}) 
 	usage := TreeUsage{BytesBySite: map[string]uint64{}, FilesBySite: map[string]uint64{}, DirectoriesBySite: map[string]uint64{}, Failures: map[string]string{}}
 	for _, site := range sites {
 		name := methods.names.GetSiteName(site.Site)
-		addSiteCount(&usage.ByteCount, usage.BytesBySite, name, site.Totals.GetByteCount())
+		addSiteCount(&usage.ByteCount, usage.BytesBySite, name, state.DecodeTotals(site.Totals).GetClampedBytes())
 		addSiteCount(&usage.FileCount, usage.FilesBySite, name, site.Totals.GetFileCount())
 		addSiteCount(&usage.DirectoryCount, usage.DirectoriesBySite, name, site.Totals.GetDirectoryCount())
 		usage.AgeSeconds = max(usage.AgeSeconds, time.Duration(site.AgeNs).Round(time.Millisecond).Seconds())

@@ -190,10 +190,15 @@ func (volume *Volume) mutateUnbuffered(ctx context.Context, file uint64, mutatio
 	state := volume.states.retainState(file)
 	defer volume.states.releaseState(state)
 	writer, lockLossCount := volume.getFileWriter(state), state.getLockLossCount()
+	size := mutation.GetUpdate().GetSetAttributes().Size
+	var refusal error
 	err := writer.lockUnlessInterrupted(ctx, func() error {
 		writer.operation.Lock()
-		err := cmp.Or(writer.commitOrDiscard(commitAndKeep), getTruncationFailure(ctx))
-		if err != nil {
+		err := writer.commitOrDiscard(commitAndKeep)
+		if size != nil && writer.isRefusedByQuota(err) {
+			refusal, err = err, nil
+		}
+		if err = cmp.Or(err, getTruncationFailure(ctx)); err != nil {
 			writer.operation.Unlock()
 		}
 		return err
@@ -202,9 +207,17 @@ func (volume *Volume) mutateUnbuffered(ctx context.Context, file uint64, mutatio
 		return nil, err
 	}
 	defer writer.operation.Unlock()
+	reportLoss := func() {}
+	if refusal != nil {
+		if reportLoss, err = writer.commitBeforeTruncation(refusal, *size); err != nil {
+			return nil, err
+		}
+	}
 	clearLosses := volume.writeLosses.beginTruncation(state)
 	reply, err := volume.sendUnderPrecondition(ctx, state, mutation, lockLossCount)
-	if size := mutation.GetUpdate().GetSetAttributes().Size; err == nil && size != nil && *size == 0 {
+	if err != nil {
+		reportLoss()
+	} else if size != nil && *size == 0 {
 		clearLosses()
 	}
 	// The next write must not build on a size that a delayed copy of the mutation can still change.

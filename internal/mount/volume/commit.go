@@ -192,6 +192,7 @@ func (writer *fileWriter) handleFailure(mode commitMode, cause error, isCreate b
 		if writer.hasOnlyUnacknowledgedChange && writer.lastMappableHandle == 0 { // A store into a mapping has no call that could fail.
 			clear(writer.unsavedHandles)
 		}
+		writer.commitRegainableBytes(cause)
 		writer.discardBuffer(cause)
 		_ = writer.commitBuffer(commitAndRelease) // The loss is the error to report.
 	}

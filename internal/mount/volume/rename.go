@@ -166,7 +166,9 @@ func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source
 		if err != nil {
 			return err
 		}
-		err = volume.mutateRemoving(ctx, &pb.Mutation{Credentials: claimant, Kind: &pb.Mutation_Rename{Rename: rename}}, replaced)
+		err = volume.sendRename(ctx, rename, func(rename *pb.Rename) error {
+			return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: claimant, Kind: &pb.Mutation_Rename{Rename: rename}}, replaced)
+		})
 		return volume.chooseRenameError(ctx, caller, err, rename, current)
 	})
 }

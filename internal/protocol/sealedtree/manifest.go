@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"syscall"
 
@@ -26,7 +27,7 @@ func (build *builder) storeManifest() (*pb.Seal, []*pb.Extent, error) {
 	var extents extentSet
 	for _, node := range build.nodes {
 		extents.addNode(node.SealedNode)
-		seal.Size += node.Inode.Size
+		seal.Size = min(seal.Size+node.Inode.Size, math.MaxInt64) // Sparse files can exceed that.
 	}
 	manifest, isChange := build.encodeChanges()
 	if isChange {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/protocol/treeusage"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -34,14 +35,14 @@ func (keeper *totalsKeeper) pollQuotas(site uint32, directories []uint64) {
 	keeper.startProcessing()
 }
 
-// exceedsQuota reports whether a reached limit forbids mutation, whose first fragment is id. Whatever frees space, or
-// takes none, is permitted, except a truncation to 0 bytes: it would discard saved bytes for new ones that are then refused.
+// exceedsQuota reports whether a reached limit forbids mutation, whose first fragment is id. Whatever frees space, or takes none, is permitted.
 func (keeper *totalsKeeper) exceedsQuota(id uint64, mutation *pb.Mutation) bool {
-	update := mutation.GetUpdate()
+	update, isRegainRecorded := mutation.GetUpdate(), keeper.IsFormatActive(format.Version5)
 	change, write, attributes := update.GetCommitWrite().GetChange(), update.GetWriteThrough(), update.GetSetAttributes()
-	isRewrite := update.GetAcquireWrite().GetTruncate() || attributes != nil && attributes.Size != nil && *attributes.Size == 0
-	mayGrow := isRewrite || mutation.GetCreate() != nil || change != nil || write != nil || attributes.GetSize() > 0
-	if !mayGrow {
+	// In an older format, a truncation to 0 bytes would discard saved bytes for new ones that are then refused.
+	isUnsafeRewrite := !isRegainRecorded && (update.GetAcquireWrite().GetTruncate() || attributes != nil && attributes.Size != nil && *attributes.Size == 0)
+	isAddition := keeper.addsToTree(mutation)
+	if !isAddition && !isUnsafeRewrite && change == nil && write == nil && attributes.GetSize() == 0 {
 		return false
 	}
 	inode := keeper.view.GetHeader(id)
@@ -49,12 +50,26 @@ func (keeper *totalsKeeper) exceedsQuota(id uint64, mutation *pb.Mutation) bool 
 		return false
 	}
 	exceeded := keeper.rollup.GetExceededLimits(inode)
-	if mutation.GetCreate() != nil {
+	if isAddition {
 		return exceeded != 0
 	}
 	newSize := max(change.GetSize(), attributes.GetSize())
 	if write != nil {
 		newSize = state.GetWriteOffset(inode, write) + uint64(len(write.Data))
 	}
-	return exceeded&treeusage.ByteLimit != 0 && (isRewrite && inode.GetSize() > 0 || newSize > inode.GetSize())
+	return exceeded&treeusage.ByteLimit != 0 && (isUnsafeRewrite && inode.Size > 0 || newSize > state.GetQuotaExemptSize(inode))
+}
+
+// addsToTree reports whether mutation may bring a name into the tree of a quota above its first fragment. A seal or an unseal in
+// place does not, and no quota ends the scheduled snapshots of a tree.
+func (keeper *totalsKeeper) addsToTree(mutation *pb.Mutation) bool {
+	switch kind := mutation.Kind.(type) {
+	case *pb.Mutation_Create, *pb.Mutation_Link:
+		return true
+	case *pb.Mutation_Publish:
+		return kind.Publish.Replaced == 0 && kind.Publish.Seal.GetScheduled() == nil
+	case *pb.Mutation_Rename: // An older mount cannot state that a rename stays in its tree.
+		return kind.Rename.SourceDirectory != kind.Rename.TargetDirectory && !kind.Rename.EntersNoFullQuota && keeper.IsFormatActive(format.Version5)
+	}
+	return false
 }

@@ -2,23 +2,41 @@ package state
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// Totals is the size of a set of fragments.
-type Totals struct{ ByteCount, FileCount, DirectoryCount int64 }
+// Totals is the size of a set of fragments. Sparse files can exceed any int64, so the number of bytes is ByteCount + ByteCarry * 2^64.
+type Totals struct{ ByteCount, FileCount, DirectoryCount, ByteCarry int64 }
 
 // Add returns the sum of totals and other.
 func (totals Totals) Add(other Totals) Totals {
-	return Totals{totals.ByteCount + other.ByteCount, totals.FileCount + other.FileCount, totals.DirectoryCount + other.DirectoryCount}
+	sum := Totals{totals.ByteCount + other.ByteCount, totals.FileCount + other.FileCount, totals.DirectoryCount + other.DirectoryCount, totals.ByteCarry + other.ByteCarry}
+	if other.ByteCount > 0 && sum.ByteCount < totals.ByteCount {
+		sum.ByteCarry++
+	} else if other.ByteCount < 0 && sum.ByteCount > totals.ByteCount {
+		sum.ByteCarry--
+	}
+	return sum
 }
 
 // Negate returns the value whose sum with totals is zero.
 func (totals Totals) Negate() Totals {
-	return Totals{-totals.ByteCount, -totals.FileCount, -totals.DirectoryCount}
+	return Totals{^totals.ByteCount, -totals.FileCount, -totals.DirectoryCount, -totals.ByteCarry}.Add(Totals{ByteCount: 1})
+}
+
+// GetClampedBytes returns the number of bytes, limited to the range of int64.
+func (totals Totals) GetClampedBytes() int64 {
+	switch {
+	case totals.ByteCarry > 0:
+		return math.MaxInt64
+	case totals.ByteCarry < 0:
+		return math.MinInt64
+	}
+	return totals.ByteCount
 }
 
 // IsZero reports whether totals is that of no fragment.
@@ -29,12 +47,12 @@ func (totals Totals) Encode() *pb.TreeTotals {
 	if totals.IsZero() {
 		return nil
 	}
-	return &pb.TreeTotals{ByteCount: totals.ByteCount, FileCount: totals.FileCount, DirectoryCount: totals.DirectoryCount}
+	return &pb.TreeTotals{ByteCount: totals.ByteCount, FileCount: totals.FileCount, DirectoryCount: totals.DirectoryCount, ByteCarry: totals.ByteCarry}
 }
 
 // DecodeTotals is the inverse of Totals.Encode.
 func DecodeTotals(encoded *pb.TreeTotals) Totals {
-	return Totals{encoded.GetByteCount(), encoded.GetFileCount(), encoded.GetDirectoryCount()}
+	return Totals{encoded.GetByteCount(), encoded.GetFileCount(), encoded.GetDirectoryCount(), encoded.GetByteCarry()}
 }
 
 // TotalsMap has no element with the zero value.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -120,6 +121,7 @@ func countEntry(directory *pb.Inode, entry *pb.Entry, delta int) {
 }
 
 func (edit *change) changeLink(inode *pb.Inode, operation *pb.ChangeLink) error {
+	addedIndex := len(inode.Links)
 	if removed := operation.Removed; removed != nil {
 		index := slices.IndexFunc(inode.Links, func(link *pb.ParentLink) bool {
 			return link.Directory == removed.Directory && bytes.Equal(link.Name, removed.Name)
@@ -128,12 +130,15 @@ func (edit *change) changeLink(inode *pb.Inode, operation *pb.ChangeLink) error 
 			return errConflict
 		}
 		inode.Links = slices.Delete(inode.Links, index, index+1)
+		if addedIndex--; edit.state.IsFormatActive(format.Version5) {
+			addedIndex = index // A file counts in the directory of its first link, which a rename must not change for another link's.
+		}
 		edit.addWrite(func() { edit.state.indexLinks(inode, []*pb.ParentLink{removed}, false) })
 	} else if err := checkHardLink(inode); err != nil {
 		return err
 	}
 	if added := operation.Added; added != nil {
-		inode.Links = append(inode.Links, added)
+		inode.Links = slices.Insert(inode.Links, addedIndex, added)
 		edit.addLinks(inode, added)
 	}
 	if inode.IsLinkable {

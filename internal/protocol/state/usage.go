@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"math"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -107,7 +108,7 @@ func measureInode(encoded []byte) inodeMeasure {
 
 // GetSealedTotals returns what is below the root of a sealed tree. A seal does not tell its directories from its files.
 func GetSealedTotals(seal *pb.Seal) Totals {
-	return Totals{ByteCount: int64(seal.GetSize()), FileCount: int64(max(seal.GetNodeCount(), 1) - 1)}
+	return Totals{ByteCount: int64(min(seal.GetSize(), math.MaxInt64)), FileCount: int64(max(seal.GetNodeCount(), 1) - 1)}
 }
 
 // WrapStore returns a store whose changes of Inode rows update usage.

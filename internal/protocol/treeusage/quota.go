@@ -45,11 +45,11 @@ func (quota *quotaState) sumWithReserves(bySite map[uint32]state.Totals) state.T
 // getReachedLimits returns the limits that confirmed totals have reached at any site, unless the sum has been below them for a whole window since.
 // A move lowers the confirmed totals for a window, and can lower the sum for a moment.
 func (quota *quotaState) getReachedLimits() LimitSet {
-	recent := findExceededLimits(quota.limits, quota.sumWithReserves(quota.latest))
+	recent := FindExceededLimits(quota.limits, quota.sumWithReserves(quota.latest))
 	for _, sample := range quota.window {
-		recent |= findExceededLimits(quota.limits, quota.sumWithReserves(sample))
+		recent |= FindExceededLimits(quota.limits, quota.sumWithReserves(sample))
 	}
-	return findExceededLimits(quota.limits, quota.sumConfirmedTotals()) | quota.reached&recent
+	return FindExceededLimits(quota.limits, quota.sumConfirmedTotals()) | quota.reached&recent
 }
 
 // sumConfirmedTotals adds the reserves, and each site's lowest values within the window.
@@ -58,8 +58,8 @@ func (quota *quotaState) sumConfirmedTotals() state.Totals {
 	for site, lowest := range quota.latest {
 		for _, sample := range quota.window {
 			earlier := sample[site]
-			lowest.ByteCount, lowest.FileCount = min(lowest.ByteCount, earlier.ByteCount), min(lowest.FileCount, earlier.FileCount)
-			lowest.DirectoryCount = min(lowest.DirectoryCount, earlier.DirectoryCount)
+			lowest.ByteCount, lowest.ByteCarry = min(lowest.GetClampedBytes(), earlier.GetClampedBytes()), 0
+			lowest.FileCount, lowest.DirectoryCount = min(lowest.FileCount, earlier.FileCount), min(lowest.DirectoryCount, earlier.DirectoryCount)
 		}
 		sum = sum.Add(lowest)
 	}
@@ -103,9 +103,9 @@ func sumTotals(sum state.Totals, bySite map[uint32]state.Totals) state.Totals {
 	return sum
 }
 
-// findExceededLimits returns the limits of quota that used has reached. Directories count as files.
-func findExceededLimits(quota *pb.Quota, used state.Totals) (exceeded LimitSet) {
-	if quota.ByteLimit != 0 && used.ByteCount >= int64(quota.ByteLimit) {
+// FindExceededLimits returns the limits of quota that used has reached. Directories count as files.
+func FindExceededLimits(quota *pb.Quota, used state.Totals) (exceeded LimitSet) {
+	if quota.ByteLimit != 0 && used.GetClampedBytes() >= int64(quota.ByteLimit) {
 		exceeded |= ByteLimit
 	}
 	if quota.FileLimit != 0 && used.FileCount+used.DirectoryCount >= int64(quota.FileLimit) {
@@ -123,7 +123,7 @@ func (rollup *Rollup) GetExceededLimits(inode *pb.Inode) (exceeded LimitSet) {
 	if quota == nil || inode.Quota == nil {
 		return exceeded
 	}
-	return exceeded | quota.getReachedLimits()&findExceededLimits(inode.Quota, quota.sumWithReserves(quota.latest))
+	return exceeded | quota.getReachedLimits()&FindExceededLimits(inode.Quota, quota.sumWithReserves(quota.latest))
 }
 
 // GetReachedLimits returns what another site passes to AddReachedLimits for directory.
@@ -170,7 +170,7 @@ func (rollup *Rollup) ReserveShare(directory uint64, site uint32, siteCount int,
 	}
 	used := sumTotals(state.Totals{}, quota.latest)
 	quota.reserves[site] = state.Totals{
-		ByteCount: max(0, int64(quota.limits.ByteLimit)-used.ByteCount) / int64(siteCount),
+		ByteCount: max(0, int64(quota.limits.ByteLimit)-used.GetClampedBytes()) / int64(siteCount),
 		FileCount: max(0, int64(quota.limits.FileLimit)-used.FileCount-used.DirectoryCount) / int64(siteCount),
 	}
 	rollup.pending.addDirectory(directory, now)

@@ -225,7 +225,7 @@ func (site *site) checkTotalsAndLimits(t *testing.T) (exceededCount int) {
 		owner, expectedLimits := site.leaders[fragment.GetShard(id)], LimitSet(0)
 		for _, ancestor := range site.listPath(id) {
 			if quota := site.inodes[ancestor].Quota; quota != nil {
-				expectedLimits |= findExceededLimits(quota, expected[ancestor])
+				expectedLimits |= FindExceededLimits(quota, expected[ancestor])
 			}
 		}
 		if owner.GetTotals(id) != expected[id] || owner.GetExceededLimits(site.inodes[id]) != expectedLimits {
