@@ -49,6 +49,11 @@ func (conn *Conn) GetPeerIdentity() pki.Identity { return conn.identity }
 // HasNodeCertificate reports whether the other end is a node, in any role.
 func (conn *Conn) HasNodeCertificate() bool { return conn.certified.Role == pki.RoleNode }
 
+// IsEvicted reports whether the peer's certificate has been evicted since the handshake. The connection then closes soon.
+func (conn *Conn) IsEvicted() bool {
+	return conn.endpoint.credentials.IsEvicted(conn.certified, conn.issueTime)
+}
+
 // GetPeerSerial returns the serial number of the other end's certificate.
 func (conn *Conn) GetPeerSerial() string { return conn.serial }
 

@@ -138,7 +138,7 @@ func (conn *Conn) checkLiveness(conns []*Conn) {
 		}
 	}
 	switch {
-	case conn.endpoint.credentials.IsRefused(conn.identity, conn.serial), conn.endpoint.credentials.IsEvicted(conn.certified, conn.issueTime):
+	case conn.endpoint.credentials.IsRefused(conn.identity, conn.serial), conn.IsEvicted():
 		conn.closeWithCause(pki.ErrRevoked)
 	case conn.isSilent(conns, timeoutTicks):
 		conn.closeWithCause(ErrPeerSilent)

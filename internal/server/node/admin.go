@@ -49,7 +49,16 @@ func (node *Node) handleAdminCall(ctx context.Context, conn *transport.Conn, pay
 	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); caller.IsReadOnly && !isQuery && request.GetReportTraffic() == nil {
 		return transport.Payload{}, errors.New("a read-only certificate may only ask for the status")
 	}
+	isEvictable := caller.Role == pki.RoleMount && !conn.HasNodeCertificate()
+	if isEvictable {
+		if err := node.waitForEvictions(ctx, conn, request); err != nil {
+			return transport.Payload{}, err
+		}
+	}
 	response, err := node.routeAdminRequest(ctx, request)
+	if err == nil && isEvictable && conn.IsEvicted() { // The peers that have answered may have brought a newer map.
+		err = pki.ErrRevoked
+	}
 	if err != nil {
 		return transport.Payload{}, err
 	}

@@ -43,6 +43,8 @@ type siteAdmission struct {
 	// isAccepted follows acceptDisk, and hasInherited an admission by mayInherit.
 	isAccepted, hasInherited atomic.Bool
 	election                 electionGuard
+	// areEvictionsConfirmed is the lasting result of Node.confirmEvictions.
+	areEvictionsConfirmed atomic.Bool
 	// waitOrigin is the clock.Instant from which confirmationTimeout counts.
 	waitOrigin atomic.Int64
 	// reportErrors maps a site number to the error of this node's last report to that site, if it failed.

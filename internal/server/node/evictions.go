@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,12 +11,16 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 const (
 	evictionDeliveryInterval = 500 * time.Millisecond
 	evictionDeliveryTimeout  = 5 * time.Second
+	// evictionListTimeout is how long an admin call of a mount waits for a node that has just started.
+	evictionListTimeout = time.Second
 )
 
 // indexEvictions returns the time of each name that the site of siteMap refuses.
@@ -33,6 +38,52 @@ func indexEvictions(siteMap *pb.SiteMap) map[string]time.Time {
 func (node *Node) isEvicted(identity pki.Identity, issueTime time.Time) bool {
 	evictionTime, isListed := node.topology.Load().evictionTimes[identity.Name]
 	return isListed && identity.Role == pki.RoleMount && identity.Site == node.site && !issueTime.After(evictionTime)
+}
+
+// hasEvictionList reports whether the node's map is a committed one. The initial map is only if the site serves with it.
+func (node *Node) hasEvictionList() bool {
+	return node.watcher.GetMap().Version > 0 || node.admission.isServing() && node.confirmEvictions()
+}
+
+// confirmEvictions reports whether the node has caught up with the site map since its start: it has the map of a node that
+// serves, or the newest one of a majority.
+func (node *Node) confirmEvictions() bool {
+	if node.admission.areEvictionsConfirmed.Load() {
+		return true
+	}
+	isConfirmed := node.hasServingMap.Load() || node.admission.hasAgreedMajority()
+	version := node.watcher.GetMap().Version
+	for _, peer := range node.announcer.getPeers() {
+		isConfirmed = isConfirmed && (!peer.isAgreed || peer.update.MapVersion <= version || !node.mayTakeMap(peer.update))
+	}
+	if isConfirmed {
+		node.admission.areEvictionsConfirmed.Store(true)
+	}
+	return isConfirmed
+}
+
+// mayServeData reports whether the peer of conn may reach shards and extents. Only a mount certificate can be evicted.
+func (node *Node) mayServeData(conn *transport.Conn) bool {
+	return conn.GetPeerIdentity().Role != pki.RoleMount || conn.HasNodeCertificate() || node.hasEvictionList() && !conn.IsEvicted()
+}
+
+// waitForEvictions precedes request, which has come over conn with a mount certificate. The status needs only some committed list, so that
+// it can describe an outage, and none at a site that has never served.
+func (node *Node) waitForEvictions(ctx context.Context, conn *transport.Conn, request *pb.AdminRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, evictionListTimeout)
+	defer cancel()
+	_, isQuery := request.Kind.(*pb.AdminRequest_Query)
+	for {
+		isConfirmed, hasList := node.confirmEvictions(), node.hasEvictionList()
+		switch {
+		case conn.IsEvicted():
+			return pki.ErrRevoked
+		case isConfirmed && hasList, isQuery && (hasList || isConfirmed && request.Site == node.site):
+			return nil
+		case clock.SleepFor(ctx, admissionPollInterval) != nil:
+			return fmt.Errorf("%s %s, so it answers only an admin certificate", node.formatNodeNames(node.number), admin.UnknownEvictionsCause)
+		}
+	}
 }
 
 // deliverEvictions runs at the leader of the site map. It sends nothing once each site has been seen to have its evictions.

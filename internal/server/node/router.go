@@ -58,7 +58,7 @@ func (router *router) receiveFromMount(conn *transport.Conn, payload []byte) err
 	if err := router.checkShard(message.To.Shard); err != nil {
 		return err
 	}
-	if !router.node.isMountFormatKnown(message) {
+	if !router.node.isMountFormatKnown(message) || !router.node.mayServeData(conn) {
 		return nil
 	}
 	router.node.metrics.mountMessages.Inc()

@@ -90,6 +90,7 @@ func (node *Node) runMaintenance(ctx context.Context) {
 		}
 		node.learners.updateCatchUps(ctx, node.watcher.GetMap(), node.host.GetStatus())
 		node.followMapFormat()
+		node.confirmEvictions()
 		node.router.dropExpired()
 		node.checkSpace()
 		node.health.measureLoss(node.endpoint)

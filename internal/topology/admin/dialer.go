@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 // dialDelay is how long a call waits for one connection before it also dials the other nodes of the site.
 const dialDelay = 250 * time.Millisecond
+
+// UnknownEvictionsCause is part of the error of a node that cannot tell yet whether the caller's certificate is evicted. Another node may answer.
+const UnknownEvictionsCause = "does not know the evictions of its site yet"
 
 // dialer carries calls over the process's own connections.
 type dialer struct {
@@ -60,7 +64,7 @@ func (dialer *dialer) callNode(ctx context.Context, request *pb.AdminRequest) (*
 			return DecodeResponse(encoded)
 		}
 		var remoteError *transport.RemoteError
-		if errors.As(err, &remoteError) {
+		if errors.As(err, &remoteError) && !strings.Contains(err.Error(), UnknownEvictionsCause) {
 			return nil, err
 		}
 		dialer.nodeIndex.CompareAndSwap(index, index+1)
