@@ -20,7 +20,7 @@ type scriptedStatus struct {
 }
 
 func (status scriptedStatus) encodeJSON() string {
-	const site = `{"name":%q,"reachable":true,"leaderless_shards":[%s],"under_replicated_shards":[],"moves_in_flight":0,"available_bytes":0,"nodes":[{"id":"node","state":%q}]}`
+	const site = `{"name":%q,"reachable":true,"health":{"level":"good","text":"healthy"},"leaderless_shards":[%s],"under_replicated_shards":[],"moves_in_flight":0,"available_bytes":0,"nodes":[{"id":"node","state":%q}]}`
 	const link = `{"from":%q,"to":%q,"up":true,"rtt_ms":1,"sent_bytes":%d,"migration_bytes":0}`
 	return fmt.Sprintf(`{"root":"/","under_replicated_shards":0,"moves_in_flight":0,"sites":[`+site+","+site+`],"links":[`+link+","+link+"]}",
 		"vancouver", "", "up", "tokyo", status.leaderlessShards, cmp.Or(status.tokyoState, "up"), "vancouver", "tokyo", 0, "tokyo", "vancouver", status.sentBytes)

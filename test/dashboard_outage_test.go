@@ -79,3 +79,20 @@ func TestStatusNamesTheUsersOfALink(t *testing.T) {
 		return nil
 	})
 }
+
+func TestDashboardShowsWhatACutMakesUnknown(t *testing.T) {
+	if _, err := exec.LookPath("chromium"); err != nil {
+		t.Skip("the program chromium is not installed; .ci/run installs it")
+	}
+	cluster := harness.StartCluster(t, buildTopology(2, 1))
+	root := cluster.GetPath("vancouver-1")
+	requireScript(t, root, `mkdir -p show/shot; truncate -s 3M show/sparse; "$0" quota set show --bytes 9MiB; "$0" hold show --at vancouver; "$0" hold show/shot --at tokyo`)
+	waitForUsage(t, root+"/show", 1, 1, map[string]uint64{"vancouver": 3 << 20})
+	address := startServer(t, exec.Command(string(harness.Program), "dashboard", root), findURL)
+	expectTexts(t, renderPage(t, address), `data-label="Size">3.0 MiB<`, "quota: 3.0 MiB of 9.0 MiB")
+
+	cluster.RunSimCommand("partition", "vancouver", "tokyo")
+	const unknown = "The state of the protected directories of tokyo is unknown."
+	harness.WaitUntil(t, "status shows the cut", func() error { return checkOutput(cluster, unknown, "status", root) })
+	expectTexts(t, renderPage(t, address), unknown, `data-label="Size">≥ 3.0 MiB<`, "quota: ≥ 3.0 MiB of 9.0 MiB")
+}

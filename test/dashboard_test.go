@@ -157,7 +157,7 @@ func TestDashboard(t *testing.T) {
 		cluster.RunSimCommand("node", "kill", "tokyo-3")
 		harness.WaitUntil(t, "status shows the killed node", func() error { return checkOutput(cluster, "down: ", "status", root) })
 		page := renderPage(t, address)
-		expectTexts(t, page, "5 of 6</strong>nodes up", "tokyo-3 is down", "vancouver → tokyo", " ms</td>", "held at tokyo", "All of this directory", "This directory is at ", ">301</td>", "tokyo 85%", "vancouver 15%", "vancouver 90%", "tokyo 10%",
+		expectTexts(t, page, "5 of 6</strong>nodes up", "tokyo-3 is down", "1 of 2</strong>sites healthy", "vancouver → tokyo", " ms</td>", "held at tokyo", "All of this directory", "This directory is at ", ">301</td>", "tokyo 85%", "vancouver 15%", "vancouver 90%", "tokyo 10%",
 			">&lt;img src=x onerror=alert(1)&gt; \uFFFD#?%41</a>")
 		_, link, _ := strings.Cut(page, `href="#%3c`)
 		link, _, _ = strings.Cut(link, `"`)

@@ -116,23 +116,17 @@ func writeProtections(table io.Writer, protections []admin.Protection) {
 		fmt.Fprintln(table, "\nPROTECTED\tOWNER\tEVERY\tSNAPSHOTS\tCOPY AT\tRECOVERY POINT\tAGE\tSTATE")
 	}
 	for _, protection := range protections {
-		recoveryPoint, age, state := "-", "-", "on time"
-		switch {
-		case protection.IsLate:
-			state = "LATE"
-		case protection.RecoveryPoint == nil:
-			state = "starting"
+		recoveryPoint, age, snapshotCount, state := "-", "-", fmt.Sprint(protection.SnapshotCount), protection.Health.Text
+		if protection.IsSnapshotCountUnknown {
+			snapshotCount = "unknown"
 		}
 		if protection.RecoveryPoint != nil {
 			recoveryPoint, age = protection.RecoveryPoint.Local().Format(time.DateTime), formatSeconds(protection.AgeSeconds)
 		}
-		if protection.Failure != "" {
-			state += ": " + protection.Failure
-		}
 		if len(protection.PreLossSnapshots) > 0 {
 			state += fmt.Sprintf("; keeps %q from before the removal of a site", protection.PreLossSnapshots)
 		}
-		fmt.Fprintf(table, "%q\t%s\t%s\t%d\t%s\t%s\t%s\t%s\n", protection.Path, protection.Owner, formatSeconds(protection.IntervalSeconds),
-			protection.SnapshotCount, cmp.Or(strings.Join(protection.CopySites, ","), "no other site"), recoveryPoint, age, state)
+		fmt.Fprintf(table, "%q\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", protection.Path, protection.Owner, formatSeconds(protection.IntervalSeconds),
+			snapshotCount, cmp.Or(strings.Join(protection.CopySites, ","), "no other site"), recoveryPoint, age, state)
 	}
 }

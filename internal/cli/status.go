@@ -47,14 +47,10 @@ site directly. The command fails only if no site answers.`,
 func writeStatus(table io.Writer, status *admin.Status) {
 	fmt.Fprintln(table, "SITE\tCAPACITY\tAVAILABLE\tMOVES IN FLIGHT\tSHARDS")
 	for _, site := range status.Sites {
-		switch {
-		case site.IsReachable:
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\n", site.Name,
-				humanize.IBytes(site.CapacityBytes), humanize.IBytes(site.AvailableBytes), site.MovesInFlight, formatShardHealth(site))
-		case len(site.UnknownTo) > 0:
-			fmt.Fprintf(table, "%s\t-\t-\t-\tunreachable, and %s\n", site.Name, formatUnknownSite(site))
-		default:
-			fmt.Fprintf(table, "%s\t-\t-\t-\tunreachable: %s\n", site.Name, site.Error)
+		if site.IsReachable {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\n", site.Name, humanize.IBytes(site.CapacityBytes), humanize.IBytes(site.AvailableBytes), site.MovesInFlight, site.Health.Text)
+		} else {
+			fmt.Fprintf(table, "%s\t-\t-\t-\t%s\n", site.Name, site.Health.Text)
 		}
 	}
 	for _, name := range status.RunningRemovedSites {
@@ -70,6 +66,9 @@ func writeStatus(table io.Writer, status *admin.Status) {
 	writeDisks(table, status)
 	writePlacement(table, status)
 	writeProtections(table, status.Protections)
+	if sites := status.SitesWithUnknownProtections; len(sites) > 0 {
+		fmt.Fprintf(table, "\nThe state of the protected directories of %s is unknown.\n", strings.Join(sites, " and "))
+	}
 	if len(status.Links) > 0 {
 		fmt.Fprintln(table, "\nFROM\tTO\tGATEWAY\tSENT\tFOR MOVES\tSTATE")
 	}
@@ -121,62 +120,6 @@ func writeTraffic(table io.Writer, traffic admin.Traffic) {
 	writeShares("DIRECTORY", traffic.Directories)
 	fmt.Fprintln(table)
 	writeShares("MOUNT", traffic.Mounts)
-}
-
-func formatUnknownSite(site admin.SiteStatus) string {
-	return fmt.Sprintf(`unknown to %s: repeat "roamfs site add". If a restore has undone that command, first empty the disks of %s`,
-		strings.Join(site.UnknownTo, " and "), site.Name)
-}
-
-func formatShardHealth(site admin.SiteStatus) string {
-	if site.Suspension != "" {
-		return "suspended: " + site.Suspension
-	}
-	if len(site.UnknownTo) > 0 {
-		return formatUnknownSite(site)
-	}
-	health := "healthy"
-	if count := len(site.UnderReplicatedShards); count > 0 {
-		health = fmt.Sprintf("%d under-replicated", count)
-		if extentsOnlyCount := count - len(site.ShardsLackingVoters); extentsOnlyCount > 0 {
-			health += fmt.Sprintf(" (%d only in file data)", extentsOnlyCount)
-		}
-	} else if site.IsMapUnderReplicated {
-		health = "the site map is under-replicated"
-	}
-	if slices.ContainsFunc(site.Nodes, func(node admin.NodeStatus) bool { return node.LostExtentCount > 0 }) {
-		health = strings.TrimPrefix(health+", some file data has no good replica", "healthy, ")
-	}
-	for _, node := range site.Nodes {
-		if node.Degradation != nil {
-			health += ", " + node.Name + " is degraded"
-		}
-		if slices.ContainsFunc(node.Disks, func(disk admin.DiskStatus) bool { return disk.State != admin.DiskOnline }) {
-			health += ", " + node.Name + " has an offline disk"
-		}
-		if node.HasUncopiedData {
-			health += ", " + node.Name + " may have the only copy of some file data"
-		}
-	}
-	if len(site.LeaderlessShards) > 0 {
-		health += fmt.Sprintf(", no leader for %v", site.LeaderlessShards)
-	}
-	if len(site.RackViolations) > 0 {
-		health += ", some replicas share a rack"
-	}
-	if site.RebalancingShardCount > 0 {
-		health += fmt.Sprintf(", %d moving to another node", site.RebalancingShardCount)
-	}
-	if count := len(site.ShardsCopyingExtents); count > 0 {
-		health += fmt.Sprintf(", %d copying file data", count)
-	}
-	for _, node := range site.Nodes {
-		// While all shards have leaders, such a node is rebuilt without an administrator.
-		if node.Suspension != "" && len(site.LeaderlessShards) > 0 {
-			return health + ": " + node.Suspension
-		}
-	}
-	return health
 }
 
 func formatNodeState(node admin.NodeStatus) string {

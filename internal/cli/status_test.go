@@ -23,11 +23,11 @@ func TestServingSiteNamesTheCauseOfALeaderlessShard(t *testing.T) {
 	}
 	client := admin.NewForwardingClient(func(context.Context, *pb.AdminRequest) (*pb.AdminResponse, error) { return response, nil },
 		&cluster.Config{Sites: []cluster.Site{{Number: 1, Name: "tokyo"}}})
-	if health := formatShardHealth(client.GetSiteStatus(t.Context(), 1)); !strings.HasSuffix(health, ": "+cause) {
+	if health := client.GetSiteStatus(t.Context(), 1).Health.Text; !strings.HasSuffix(health, ": "+cause) {
 		t.Errorf("the health is %q, expected the cause %q", health, cause)
 	}
 	response.Nodes[0].Leaders = []*pb.LeaderStatus{{Term: 1}}
-	if health := formatShardHealth(client.GetSiteStatus(t.Context(), 1)); strings.Contains(health, cause) {
+	if health := client.GetSiteStatus(t.Context(), 1).Health.Text; strings.Contains(health, cause) {
 		t.Errorf("the health is %q, expected no cause while each shard has a leader", health)
 	}
 }

@@ -161,12 +161,14 @@ func (dashboard *Dashboard) countTree(request *http.Request) (any, error) {
 		control.TreeCount
 		Usage *control.TreeUsage `json:"usage,omitempty"`
 	}{TreeCount: count}
-	// A row with a failure shows that, and the totals would only wait for the same site.
-	if count.IsSealed || count.RefusalCount > 0 || count.Error != "" {
-		return row, nil
+	ctx := request.Context()
+	// The usage of a sealed tree is a walk too, and after a failure the totals may wait for the same site.
+	if count.IsSealed && count.IsPartial || count.UsesLocalCopy || count.RefusalCount > 0 || count.Error != "" {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, mountTimeout)
+		defer cancel()
 	}
-	usage, err := control.GetUsage.Invoke(request.Context(), path, struct{}{}, nil)
-	if err == nil {
+	if usage, err := control.GetUsage.Invoke(ctx, path, struct{}{}, nil); err == nil {
 		row.Usage = &usage
 	}
 	return row, nil

@@ -242,4 +242,12 @@ func TestCapacityAndMetrics(t *testing.T) {
 			t.Errorf("the metrics lack %q:\n%s", line, response.Body)
 		}
 	}
+	c.StopNode(3)
+	c.WaitUntil("a node reports that the site is not healthy", func() bool {
+		response := httptest.NewRecorder()
+		for number := range uint32(2) {
+			c.GetNode(number+1).NewMetricsHandler().ServeHTTP(response, httptest.NewRequest("GET", "/metrics", nil))
+		}
+		return strings.Contains(response.Body.String(), `roamfs_site_health{level="warning"} 1`)
+	})
 }

@@ -22,7 +22,7 @@ type counters struct {
 
 func newCounters(node *Node, credentials *pki.Credentials) *counters {
 	registry := metrics.NewRegistry(credentials)
-	for _, collect := range []metrics.Collector{node.collectReplicas, node.collectShards, node.collectExtents, node.collectDisks, node.collectLinks, node.collectProtections} {
+	for _, collect := range []metrics.Collector{node.collectReplicas, node.collectShards, node.collectExtents, node.collectDisks, node.collectLinks, node.collectProtections, node.collectSiteHealth} {
 		registry.MustRegister(collect)
 	}
 	factory := promauto.With(registry)

@@ -21,6 +21,9 @@ type Protection struct {
 	RetentionSeconds float64  `json:"keep_s"`
 	CopySites        []string `json:"copy_at"`
 	SnapshotCount    uint32   `json:"snapshots"`
+	// IsSnapshotCountUnknown states that the owner has found none, and may have failed to look.
+	IsSnapshotCountUnknown bool   `json:"snapshots_unknown,omitempty"`
+	Health                 Health `json:"health"`
 	// RecoverySnapshot is the name of the newest complete snapshot, which has all that was saved before RecoveryPoint. Both are absent without one.
 	RecoverySnapshot string     `json:"recovery_snapshot,omitempty"`
 	RecoveryPoint    *time.Time `json:"recovery_point,omitempty"`
@@ -79,7 +82,7 @@ func (client *Client) describeProtection(owner string, status *pb.ProtectionStat
 		SnapshotDirectory: cmp.Or(string(status.SnapshotDirectoryPath), fragment.Format(policy.GetSnapshotDirectory())),
 		IntervalSeconds:   time.Duration(policy.GetIntervalNs()).Seconds(), RetentionSeconds: time.Duration(policy.GetRetentionNs()).Seconds(),
 		CopySites: client.GetConfig().ListSiteNames(fragment.ListSites(policy.GetCopySites())), SnapshotCount: status.SnapshotCount,
-		RecoverySnapshot: string(status.RecoverySnapshot), AgeSeconds: time.Duration(status.AgeNs).Seconds(), IsLate: status.IsLate, Failure: string(status.Failure),
+		RecoverySnapshot: string(status.RecoverySnapshot), AgeSeconds: time.Duration(status.AgeNs).Seconds(), IsLate: status.IsLate,
 	}
 	protection.NewestSnapshot, protection.OmissionCount = string(status.NewestSnapshot.GetName()), status.NewestSnapshot.GetOmissionCount()
 	for _, omission := range status.NewestSnapshot.GetOmissions() {
@@ -91,5 +94,6 @@ func (client *Client) describeProtection(owner string, status *pb.ProtectionStat
 	if status.RecoveryPointNs != 0 {
 		protection.RecoveryPoint, protection.IsOffSite = new(time.Unix(0, status.RecoveryPointNs).UTC()), policy.GetCopySites() != 0
 	}
+	protection.Failure = nameFragments(status.Failure, map[uint64][]byte{status.Directory: status.Path, policy.GetSnapshotDirectory(): status.SnapshotDirectoryPath})
 	return protection
 }

@@ -21,16 +21,19 @@ type Status struct {
 	UnderReplicatedShards int          `json:"under_replicated_shards"`
 	// Protections has the policies of the directories that the reachable sites own.
 	Protections []Protection `json:"protections"`
+	// SitesWithUnknownProtections do not serve, so Protections may lack their policies.
+	SitesWithUnknownProtections []string `json:"sites_with_unknown_protections,omitempty"`
 	// RunningRemovedSites have answered, although another site reports their removal. That site may run on wrong disks.
 	RunningRemovedSites []string `json:"running_removed_sites,omitempty"`
 }
 
-// SiteStatus is the state of one site. If Error is set, only Name and Number are.
+// SiteStatus is the state of one site. If Error is set, only Name, Number and Health are.
 type SiteStatus struct {
 	Name        string `json:"name"`
 	Number      uint32 `json:"number"`
 	IsReachable bool   `json:"reachable"`
 	Error       string `json:"error,omitempty"`
+	Health      Health `json:"health"`
 	// Suspension, if not empty, is why the site serves nothing although its nodes run.
 	Suspension string `json:"suspension,omitempty"`
 	// IsOutdated means that the site needs other disks, or an administrator's acceptance of these.
@@ -151,6 +154,7 @@ func (client *Client) GetStatus(ctx context.Context) *Status {
 				status.Sites[index].UnknownTo = append(status.Sites[index].UnknownTo, other.Name)
 			}
 		}
+		status.Sites[index].Health = status.Sites[index].assessHealth()
 		status.Links = append(status.Links, site.links...)
 		status.MovesInFlight += site.MovesInFlight
 		status.UnderReplicatedShards += len(site.UnderReplicatedShards)
@@ -158,12 +162,14 @@ func (client *Client) GetStatus(ctx context.Context) *Status {
 			status.UnderReplicatedShards++
 		}
 	}
+	status.assessProtections()
 	return status
 }
 
 // GetSiteStatus returns the state of one site.
-func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus {
-	status := SiteStatus{
+func (client *Client) GetSiteStatus(ctx context.Context, site uint32) (status SiteStatus) {
+	defer func() { status.Health = status.assessHealth() }()
+	status = SiteStatus{
 		Name: client.GetSiteName(site), Number: site,
 		UnderReplicatedShards: []uint32{}, ShardsLackingVoters: []uint32{}, ShardsCopyingExtents: []uint32{},
 		LeaderlessShards: []uint32{}, Nodes: []NodeStatus{}, RackViolations: []RackViolation{},

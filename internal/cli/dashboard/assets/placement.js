@@ -78,13 +78,13 @@ export function renderPlacement(page, selection) {
     end < page.count ? createLink(names, "Next", end) : "");
 }
 
-// completeCount replaces a partial count by the totals that the nodes keep, if all sites have answered.
+// completeCount replaces a partial count of files by the totals that the nodes keep, if all sites have answered. They keep none of the stored bytes.
 function completeCount(tree) {
   const { usage } = tree;
   if (!tree.partial || !usage?.complete) return tree;
   const fragmentsBySite = { ...usage.directories_by_site };
   for (const [site, count] of Object.entries(usage.files_by_site)) fragmentsBySite[site] = (fragmentsBySite[site] ?? 0) + count;
-  return { ...tree, partial: false, fragments_by_site: fragmentsBySite, bytes_by_site: usage.bytes_by_site };
+  return { ...tree, partial: false, isDataPartial: true, fragments_by_site: fragmentsBySite };
 }
 
 export function renderCount(names, tree, requestTime) {
@@ -97,10 +97,12 @@ function renderRows() {
     const key = names.join("/"), tree = counts.get(key);
     const name = names.length === shown.selection.names.length ? createElement("strong", {}, "All of this directory") : createLink(names, decodeName(names.at(-1)));
     if (!tree) return createRow(key, createCell("name", name), createWideCell("muted", 5, "Counting"));
-    const isPartial = tree.partial ?? true;
+    const isPartial = tree.partial ?? true, fragments = tree.fragments_by_site ?? {}, { usage } = tree;
     const row = createRow(key, createCell("name", name, ...createMoveNotes(names, tree), ...createSealNotes(tree), ...createQuotaNotes(tree.usage), ...createCountNotes(tree)),
-      ...createShareCells("Files and directories", tree.fragments_by_site ?? {}, isPartial, formatCount),
-      ...createShareCells("Data", tree.bytes_by_site ?? {}, isPartial, formatBytes),
+      createShareCell("Files and directories", fragments, isPartial, formatCount),
+      createCell("number", formatBound(isPartial) + formatCount(sumValues(Object.values(fragments)))),
+      createShareCell("Stored data, with copies", tree.bytes_by_site ?? {}, isPartial || tree.isDataPartial, formatBytes, true),
+      createLabelledCell("Size", "number", usage ? formatBound(!usage.complete) + formatBytes(usage.bytes) : "unknown"),
       createLabelledCell("Counted at", "number muted", tree.time));
     if (tree.requestTime < outdatedUntil || performance.now() - tree.answerTime > maxRowAgeMs) row.className = "stale";
     return row;
@@ -117,9 +119,11 @@ function createMoveNotes(names, tree) {
   });
 }
 
+const formatBound = (isLowerBound) => isLowerBound ? "≥ " : "";
+
 function createQuotaNotes(usage) {
   const describeLimit = (used, limit, format, unit) =>
-    limit ? [createNote(used >= limit ? "bad" : "muted", `quota: ${format(used)} of ${format(limit)}${unit}`)] : [];
+    limit ? [createNote(used >= limit ? "bad" : "muted", `quota: ${formatBound(!usage.complete)}${format(used)} of ${format(limit)}${unit}`)] : [];
   return [...describeLimit(usage?.bytes, usage?.quota?.bytes, formatBytes, ""),
     ...describeLimit(usage?.files + usage?.directories, usage?.quota?.files, formatCount, " files and directories")];
 }
@@ -152,8 +156,8 @@ function formatShare(fraction) {
   return fraction < 0.01 ? " <1%" : fraction > 0.99 ? " >99%" : ` ${Math.round(100 * fraction)}%`;
 }
 
-// createShareCells gives a partial count only lower bounds, because what it left out may be anywhere.
-function createShareCells(label, valuesBySite, isPartial, formatValue) {
+// createShareCell gives a partial count only lower bounds, because what it left out may be anywhere.
+function createShareCell(label, valuesBySite, isPartial, formatValue, showsTotal = false) {
   const shares = Object.entries(valuesBySite).filter(([, value]) => value > 0).sort((first, second) => second[1] - first[1]);
   const total = sumValues(Object.values(valuesBySite));
   const segments = shares.map(([site, value]) => {
@@ -162,8 +166,6 @@ function createShareCells(label, valuesBySite, isPartial, formatValue) {
     return segment;
   });
   const labels = shares.flatMap(([site, value]) => [createSiteLabel(site, isPartial ? ` ≥ ${formatValue(value)}` : formatShare(value / total)), " "]);
-  return [
-    createLabelledCell(label, "shares", isPartial ? "" : createElement("div", { class: "bar" }, ...segments), ...labels),
-    createCell("number", (isPartial ? "≥ " : "") + formatValue(total)),
-  ];
+  return createLabelledCell(label, "shares", isPartial ? "" : createElement("div", { class: "bar" }, ...segments), ...labels,
+    showsTotal && !isPartial ? createElement("span", { class: "muted number" }, formatValue(total)) : "");
 }

@@ -1,7 +1,7 @@
 // Renders status.json: the summary, the sites, the map and the traffic.
 
 import { createCell, createElement, createLabelledCell, createRow, createSiteLabel, formatBytes, formatCount, formatRate, setSiteColor, sumValues, updateContent } from "./elements.js";
-import { renderProtections } from "./protection.js";
+import { listProtectionLevels, renderProtections } from "./protection.js";
 
 const busyBytesPerSecond = 125_000;
 const maxLabelledLinkCount = 15;
@@ -15,7 +15,7 @@ export function renderStatus(status) {
   updateContent("links", ...links.map(createLinkRow));
   renderSummary(status, links);
   renderMap(status.sites, links);
-  renderProtections(status.protections);
+  renderProtections(status);
 }
 
 export const isServing = (site) => site.reachable && !site.suspension && site.leaderless_shards.length === 0;
@@ -57,23 +57,18 @@ function renderSummary(status, links) {
   const unreachable = status.sites.filter((site) => !site.reachable);
   const nodes = status.sites.flatMap((site) => site.nodes);
   const unknownCount = sumValues(unreachable.map((site) => status.node_counts[site.name]));
+  const shardCount = sumValues(status.sites.map((site) => site.under_replicated_shards.length));
+  const createVerdict = (levels, label) => createTile(`${levels.filter((level) => level === "good").length} of ${levels.length}`, label, ["bad", "warning"].find((level) => levels.includes(level)));
+  const protectionLevels = listProtectionLevels(status), unknownSites = status.sites_with_unknown_protections ?? [];
   const scope = unreachable.length ? " at reachable sites" : "";
   updateContent("summary",
     createRatio(status.sites.filter(isServing).length, status.sites.length, "sites serving"),
+    createVerdict(status.sites.map((site) => site.health.level), "sites healthy"),
     createRatio(nodes.filter((node) => node.state === "up").length, nodes.length + unknownCount, unknownCount ? `nodes up, ${unknownCount} unreachable` : "nodes up"),
     createRatio(links.filter((link) => link.isUp).length, links.length, "links up"),
-    createTile(formatCount(status.under_replicated_shards), `shards under-replicated${scope}`, status.under_replicated_shards ? "warning" : ""),
+    createTile(formatCount(shardCount), `${shardCount === 1 ? "shard" : "shards"} under-replicated${scope}`, shardCount ? "warning" : ""),
+    protectionLevels.length ? createVerdict(protectionLevels, `protected directories on time${unknownSites.length ? `, unknown at ${unknownSites.join(", ")}` : ""}`) : "",
     createTile(formatCount(status.moves_in_flight), `moves in flight${scope}`));
-}
-
-function createHealthCell(site) {
-  const faults = site.nodes.filter((node) => node.state !== "up").map((node) => `; ${node.id} is ${node.state}`).join("");
-  if (site.suspension) return createCell("bad", `not serving: ${site.suspension}${faults}`);
-  if (site.leaderless_shards.length) return createCell("bad", `${site.leaderless_shards.length} shards without a leader${faults}`);
-  if (site.under_replicated_shards.length) return createCell("warning", `${site.under_replicated_shards.length} shards under-replicated${faults}`);
-  if (site.site_map_under_replicated) return createCell("warning", `the site map is under-replicated${faults}`);
-  if (site.rebalancing_shards) return createCell("warning", `${site.rebalancing_shards} shards rebalancing${faults}`);
-  return faults ? createCell("warning", `all shards replicated${faults}`) : createCell("good", "healthy");
 }
 
 function createSiteRow(site) {
@@ -83,7 +78,7 @@ function createSiteRow(site) {
     class: `node ${{ up: "good", down: "bad" }[node.state] ?? "warning"}`,
     title: `${node.id}: ${node.state}, ${node.membership}, ${node.replicas} replicas, ${node.leaders} leaders`,
   }));
-  return createRow(site.name, name, createCell("", ...nodes), createHealthCell(site),
+  return createRow(site.name, name, createCell("", ...nodes), createCell(site.health.level, site.health.text),
     createLabelledCell("Moving out", "number", formatCount(site.moves_in_flight)), createLabelledCell("Free", "number", formatBytes(site.available_bytes)));
 }
 
