@@ -218,7 +218,7 @@ func TestRemovalThatACutInterruptsCanBeRepeated(t *testing.T) {
 
 // The removal of the local file shows that the batch for top has been sent, which then takes 500 ms to arrive.
 func TestInterruptedRemovalChangesNothingAfterItsExit(t *testing.T) {
-	for _, signalName := range []string{"TERM", "HUP"} {
+	for _, signalName := range []string{"TERM", "HUP", "KILL"} {
 		t.Run(signalName, func(t *testing.T) { checkInterruptedRemoval(t, signalName) })
 	}
 }
@@ -232,7 +232,11 @@ func checkInterruptedRemoval(t *testing.T, signalName string) {
 		while [ -e first ]; do sleep 0.01; done; sleep 0.1
 		kill -%s $pid; wait $pid || echo "status $?"
 		cd %q; before=$(echo top/*); sleep 2; [ "$before" = "$(echo top/*)" ] && echo unchanged || echo changed`, caller+"/top", signalName, owner))
-	if !strings.HasSuffix(output, "status 1\nunchanged\n") {
-		t.Errorf("the script printed %q, expected exit status 1 and no later change", output)
+	expectedStatus := 1
+	if signalName == "KILL" {
+		expectedStatus = 128 + int(syscall.SIGKILL)
+	}
+	if !strings.HasSuffix(output, fmt.Sprintf("status %d\nunchanged\n", expectedStatus)) {
+		t.Errorf("the script printed %q, expected exit status %d and no later change", output, expectedStatus)
 	}
 }

@@ -26,7 +26,7 @@ func (method Method[Parameters, Result]) Invoke(ctx context.Context, path string
 	var result Result
 	encoded, err := json.Marshal(parameters)
 	if err == nil {
-		encoded, err = followRedirects(ctx, path, request{Version: format.Latest, Method: string(method), Parameters: encoded}, report)
+		encoded, err = followRedirects(ctx, path, request{Version: format.Latest, Method: string(method), Parameters: encoded, AcceptsGuard: true}, report)
 	}
 	if err == nil {
 		err = json.Unmarshal(encoded, &result)
@@ -105,10 +105,12 @@ func exchangeMessages(ctx context.Context, start *openedPath, message request, r
 		if readErr := decoder.Decode(&received); readErr != nil {
 			return received, fmt.Errorf("the process of mount %q did not answer: %w", mount.Mountpoint, cmp.Or(err, readErr))
 		}
-		if received.Progress == nil {
+		switch {
+		case received.GuardToken != "":
+			go holdExitGuard(start, received.GuardToken)
+		case received.Progress == nil:
 			return received, nil
-		}
-		if report != nil {
+		case report != nil:
 			report(*received.Progress)
 		}
 	}

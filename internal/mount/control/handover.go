@@ -67,8 +67,11 @@ func adoptSocket(descriptor int) (*net.UnixConn, error) {
 	return socket, nil
 }
 
-// ServeXattr answers the getxattr(2) of name by thread, whose user is uid. It returns EOPNOTSUPP unless that is from handOverSocket.
+// ServeXattr answers the getxattr(2) of name by thread, whose user is uid. It returns EOPNOTSUPP unless that is from handOverSocket or holdExitGuard.
 func (handovers Handovers) ServeXattr(ctx context.Context, name string, thread procfs.Thread, uid uint32) error {
+	if token, isGuard := strings.CutPrefix(name, guardXattrPrefix); isGuard {
+		return serveExitGuard(ctx, token, thread)
+	}
 	suffix, isHandover := strings.CutPrefix(name, handoverXattrPrefix)
 	if !isHandover {
 		return syscall.EOPNOTSUPP

@@ -45,13 +45,17 @@ type request struct {
 	Path        []byte          `json:"path"`
 	StartLength int             `json:"start_length,omitempty"`
 	Parameters  json.RawMessage `json:"parameters"`
+	// AcceptsGuard states that the command knows response.GuardToken.
+	AcceptsGuard bool `json:"accepts_guard,omitempty"`
 }
 
-// response has one field set, besides Errno. All but Progress are final.
+// response has one field set, besides Errno. All but Progress and GuardToken are final.
 type response struct {
 	Progress *volume.Progress `json:"progress,omitempty"`
-	Result   json.RawMessage  `json:"result,omitempty"`
-	Error    string           `json:"error,omitempty"`
+	// GuardToken asks for holdExitGuard.
+	GuardToken string          `json:"guard_token,omitempty"`
+	Result     json.RawMessage `json:"result,omitempty"`
+	Error      string          `json:"error,omitempty"`
 	// Errno accompanies an Error that wraps one.
 	Errno syscall.Errno `json:"errno,omitempty"`
 	// Redirect is the rest of a path that leaves the mount: absolute, or relative to the mount point.

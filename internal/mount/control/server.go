@@ -204,9 +204,14 @@ func (server *Server) serveConnection(ctx context.Context, connection *net.UnixC
 		_, _ = io.Copy(io.Discard, connection) // It returns when the command exits, or shuts its direction down to wait for the handler.
 		interruptHandler()
 	}()
+	releaseGuard := func() {}
+	if message.AcceptsGuard && message.waitsAfterInterruption() {
+		releaseGuard = startExitGuard(handlerCtx, process, interruptHandler, send)
+	}
 	final := make(chan response, 1)
 	go func() {
 		result, err := server.handlers[message.Method](handlerCtx, call, message.Parameters)
+		releaseGuard()
 		server.recordCall(call, user, process, message, err)
 		final <- buildResponse(result, err)
 	}()

@@ -119,6 +119,11 @@ func (status Status) getField(name string) string {
 // IsRunnable reports whether the thread has or waits for a processor.
 func (status Status) IsRunnable() bool { return strings.HasPrefix(status.getField("State"), "R") }
 
+// IsStopped reports whether a signal or a debugger has stopped the thread.
+func (status Status) IsStopped() bool {
+	return strings.HasPrefix(strings.ToUpper(status.getField("State")), "T")
+}
+
 // coreSignals has the signals whose default action dumps core. complete_signal turns each other fatal signal into SIGKILL
 // when it is sent, but leaves these pending until a thread returns from its system call.
 const coreSignals = 1<<(syscall.SIGQUIT-1) | 1<<(syscall.SIGILL-1) | 1<<(syscall.SIGTRAP-1) | 1<<(syscall.SIGABRT-1) | 1<<(syscall.SIGBUS-1) |
