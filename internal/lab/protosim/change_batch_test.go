@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -86,4 +87,27 @@ func TestRandomChangeBatches(t *testing.T) {
 	if changeCount.Load() == 0 || listingCount.Load() == 0 {
 		t.Errorf("the runs have applied %d batched changes and checked %d listings, expected some of each", changeCount.Load(), listingCount.Load())
 	}
+}
+
+// A site is suspect from 1.5 s of silence, which a failover or a relayed link can cause. No call may fail then.
+func TestBatchOfASuspectSiteIsNotRefused(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: 10 * time.Millisecond})
+		local, remote := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+		directory, _ := local.createPopulated("shot")
+		sim.network.isDropped = func(message *pb.Message) bool {
+			return message.From.Site != message.To.Site && message.GetTreeRequest() == nil && message.GetReply().GetTree() == nil && message.GetReply().GetCode() != pb.Code_CODE_UNREACHABLE
+		}
+		sim.runFor(1800 * time.Millisecond)
+		inode := sim.listStored()[directory]
+		change := &pb.BatchedChange{Fragment: directory, Version: inode.Version, Kind: &pb.BatchedChange_SetAttributes{SetAttributes: &pb.SetAttributes{Mode: new(uint32(0o700))}}}
+		request := &pb.TreeRequest{Credentials: new(pb.Credentials), Kind: &pb.TreeRequest_ChangeBatch{ChangeBatch: &pb.ChangeBatch{Changes: []*pb.BatchedChange{change}}}}
+		var reply *pb.Reply
+		remote.runTask(func() {
+			reply = remote.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_TreeRequest{TreeRequest: request}})
+		})
+		if sim.network.isDropped = nil; reply.Code != pb.Code_CODE_OK || len(reply.Tree.GetAppliedChanges()) > 0 {
+			sim.reportViolation("the batch got {%v}, expected a success without a change", reply)
+		}
+	})
 }

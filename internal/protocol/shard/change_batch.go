@@ -35,7 +35,7 @@ func (executor *executor) serveChangeBatch(request *pb.Message) *pb.Reply {
 	frozen := executor.grantor.freezeOperations(operations, exemptNobody)
 	defer frozen.thawFragments()
 	if frozen.waitForAllHolders(); executor.peers.isSuspect(request.From.Site) {
-		return makeRefusal("%s", executor.peers.describeSilence(request.From.Site)) // The command may have reported a failure by now.
+		return reply // The command may have reported a failure by now. If not, it repeats the changes as mutations.
 	}
 	command.TimeNs = executor.env.GetWallTime()
 	for _, index := range executor.proposeCommand(&pb.Command{Kind: &pb.Command_ApplyChanges{ApplyChanges: command}}).AppliedChanges {
