@@ -39,9 +39,9 @@ type remountRun struct {
 	loadOutput *bufio.Scanner
 }
 
-func startRemountRun(t *testing.T) *remountRun {
+func startRemountRun(t *testing.T, flags ...string) *remountRun {
 	run := &remountRun{t: t, Cluster: harness.NewCluster(t), pidPath: filepath.Join(t.TempDir(), "pid")}
-	run.RunSimCommand("up", "--detach", "--sites", "2", "--nodes-per-site", "1", "--shards", "4")
+	run.RunSimCommand(append([]string{"up", "--detach", "--sites", "2", "--nodes-per-site", "1", "--shards", "4"}, flags...)...)
 	run.RunSimCommand("link", "vancouver", "tokyo", "--rtt", "4ms")
 	run.process, run.mountPoint = run.ReadStatus().Sites[0].Mounts[0].PID, run.GetPath("vancouver-1")
 	commandLine, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", run.process))

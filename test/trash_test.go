@@ -65,7 +65,7 @@ func TestTrash(t *testing.T) {
 	for name, check := range map[string]func(t *testing.T, local, remote string){
 		"files": checkTrashOfFiles, "trees": checkTrashOfTrees, "selection": checkTrashSelection, "rights": checkTrashRights,
 		"exposure": checkTrashExposure, "recreation": checkTrashOfRecreatedDirectories, "group": checkRestoreInheritsGroup,
-		"staging": checkTrashOmitsStagingDirectories, "transactions": checkTrashOmitsTransactionFiles,
+		"staging": checkTrashOmitsStagingDirectories, "transactions": checkTrashOmitsTransactionFiles, "merging": checkRestoreExposesNothing,
 	} {
 		t.Run(name, func(t *testing.T) {
 			local := cluster.GetPath("vancouver-1", name)
@@ -221,6 +221,31 @@ connection.close()
 		}
 	}
 	requireScript(t, local, `"$0" trash restore 5/tree/new`)
+}
+
+// checkRestoreExposesNothing restores as root a file of a private directory, whose path a public one has by then.
+func checkRestoreExposesNothing(t *testing.T, local, _ string) {
+	const prepare = `mkdir %d; cd %[1]d; mkdir -p shot/work/docs; chmod 700 shot/work; echo data >shot/work/docs/secret; `
+	for index, test := range []struct{ removal, arguments string }{
+		{"rm -r shot/work; mkdir shot/work; rm -r shot", "shot --since 1h"},
+		{"rm -r shot/work; mkdir -p shot/work/docs; rm -r shot", "shot --since 1h"},
+		{"rm -r shot/work; mkdir -p shot/work/docs; rm -r shot/work", "shot/work --since 1h"},
+		{"rm -r shot/work; mkdir shot/work", "shot --since 1h"},
+		{"rm -r shot/work; mkdir -p shot/work/docs", "shot/work --since 1h"},
+		{"rm -r shot/work; mkdir -p shot/work/docs", "shot/work/docs --since 1h"},
+		{"rm -r shot/work; mkdir -p shot/work/docs", "shot/work/docs/secret"},
+		{"rm -r shot/work/docs; chmod 755 shot/work", "shot --since 1h"},
+		{"rm shot/work/docs/secret; chmod 755 shot/work", "shot --since 1h"},
+		{"rm shot/work/docs/secret; chmod 755 shot/work; rm -r shot", "shot --since 1h"},
+		{"rm shot/work/docs/secret; mv shot/work/docs shot", "shot --since 1h"},
+		{fmt.Sprint("rm -r shot/work; mkdir -m 700 shot/work; chown ", firstUID, " shot/work"), "shot --since 1h"},
+	} {
+		expectScriptFailure(t, local, 0, fmt.Sprintf(prepare, index)+test.removal+`; "$0" trash restore `+test.arguments, "admitted fewer users")
+		if found := requireScript(t, local, fmt.Sprint("find ", index, " -name secret")); found != "" {
+			t.Errorf("after %q, the restore of %s has created %q", test.removal, test.arguments, found)
+		}
+	}
+	requireScript(t, local, fmt.Sprintf(prepare, 99)+`rm -r shot/work; mkdir -m 700 shot/work; "$0" trash restore shot --since 1h; test -f shot/work/docs/secret`)
 }
 
 // checkRestoreInheritsGroup restores as a user outside the group of a set-group-ID directory.

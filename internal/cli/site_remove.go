@@ -20,7 +20,7 @@ func newSiteRemoveCommand() *cobra.Command {
 		Use:   "remove NAME[,NAME...] --cert FILE",
 		Short: "Retire a site, or declare it lost for good",
 		Long: `List what only the site has: the files and directories that it owns, and the files and sealed trees
-of which it alone stores bytes. Remove it if that list is empty, or with --accept-loss.
+of which it alone stores bytes, and its trash. Remove it if that list is empty, or with --accept-loss.
 
 The site must be unreachable, and all other sites must answer, so name all lost sites together. While it
 runs, the command only lists. It can never rejoin, even if its disks reappear; "site add" can use its name
@@ -87,7 +87,7 @@ func (change *membershipChange) recordRemoval(siteMask uint32, acceptsLoss bool)
 		return errors.New("nothing was removed, because the loss is unknown: repeat the command, with --accept-loss if the site is lost for good")
 	case lossCount > 0 && !acceptsLoss:
 		return errors.New(`nothing was removed. To keep the listed files, start the site, "move --wait" them to another site, ` +
-			`and copy the sealed trees with "seal --copy-at --wait". To give them up, repeat the command with --accept-loss`)
+			`and copy the sealed trees with "seal --copy-at --wait". A trash lasts until its entries expire, and "trash restore" at another site copies one. To give them up, repeat the command with --accept-loss`)
 	}
 	return client.RemoveSites(ctx, siteMask, block)
 }

@@ -127,7 +127,10 @@ the path. The result shares the entry's bytes, and has the owners that "cp -p" w
 
 A directory comes back with what the same process had removed below it, as "rm -r" does. With --since,
 it comes back with all that was removed in that time. If PATH is a directory that exists, --since
-restores the missing names below it, as after "rm -r PATH/*".`,
+restores the missing names below it, as after "rm -r PATH/*".
+
+If the trash has lost a part of the tree, or a name would come into a directory that admits more users
+than its own did, the command restores the rest, names what is missing and exits with 1.`,
 		Example: `  roamfs trash restore /studio/shots/s010/anim
   roamfs trash restore scene.ma --entry 2.17.4051 --as scene.before.ma
   roamfs trash restore /studio/shots/s010 --since 10m`,
@@ -159,6 +162,12 @@ func (options *trashRestoreOptions) restoreTrash(command *cobra.Command, argumen
 	}
 	err = printOutput(command, result, func(io.Writer) error {
 		fmt.Fprintf(command.ErrOrStderr(), "Restored %s, %s\n", english.Plural(int(result.RestoredCount), "name", ""), humanize.IBytes(result.ByteCount))
+		for _, missing := range result.Missing {
+			fmt.Fprintf(command.ErrOrStderr(), "Missing: %q %s\n", missing.Path, missing.Cause)
+		}
+		if omittedCount := result.MissingCount - uint64(len(result.Missing)); omittedCount > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "Missing: %d more\n", omittedCount)
+		}
 		if result.UnselectedCount > 0 {
 			fmt.Fprintf(command.ErrOrStderr(), "The trash has %s from earlier removals or transactions there; --since selects by time, and each can be restored by its path\n", english.Plural(int(result.UnselectedCount), "more name", ""))
 		}
@@ -166,6 +175,8 @@ func (options *trashRestoreOptions) restoreTrash(command *cobra.Command, argumen
 	})
 	if err == nil && result.ForbiddenCount > 0 {
 		err = fmt.Errorf("%q lacks %s that you could not have read or may not create: %w", arguments[0], english.Plural(int(result.ForbiddenCount), "name", ""), syscall.EACCES)
+	} else if err == nil && result.MissingCount > 0 {
+		err = fmt.Errorf("the restore of %q is incomplete at %s", arguments[0], english.Plural(int(result.MissingCount), "path", ""))
 	}
 	return err
 }

@@ -144,6 +144,8 @@ func (network *network) deliverMessage(node uint32, message *pb.Message) {
 		if index := slices.IndexFunc(sim.mounts, func(mount *mount) bool { return mount.id == to.Mount }); index >= 0 {
 			sim.mounts[index].deliverMessage(node, message)
 		}
+	case to.Node == discarderNode:
+		sim.trash.discarders[to.Site].receiveReply(message)
 	case to.Node != 0:
 		sim.extents.receiveVerdicts(message)
 	case message.From.Mount != 0 && node != 0:

@@ -29,6 +29,8 @@ type trashModel struct {
 	entryCounts map[uint64]int
 	// sharedContents has the first inline content of each existing entry that has used that of its file.
 	sharedContents map[*group]map[uint64][]byte
+	// discarders is indexed by site.
+	discarders map[uint32]*discarder
 }
 
 // checkNewEntries checks that each new entry of group has a state that its name has really had.
@@ -117,7 +119,7 @@ func (sim *simulation) checkTrashCounts() {
 					}
 					return err == nil
 				})
-				if byteCount := group.view.GetTrashBytes(); byteCount != 0 && err == nil {
+				if byteCount := group.view.GetTrashBytes() + group.view.GetTrashRowBytes(); byteCount != 0 && err == nil {
 					err = fmt.Errorf("shard %d of site %d counts %d bytes in its empty trash", group.shard, site.number, byteCount)
 				}
 			}
@@ -196,7 +198,12 @@ func (mount *mount) appendShared(file uint64, shared []*pb.Slice) {
 }
 
 func (sim *simulation) enableTrash(retention time.Duration) {
-	sim.trash = trashModel{retention, map[*group]uint64{}, map[uint64]int{}, map[*group]map[uint64][]byte{}}
+	sim.trash = trashModel{retention, map[*group]uint64{}, map[uint64]int{}, map[*group]map[uint64][]byte{}, map[uint32]*discarder{}}
+}
+
+func (load *workload) addTrashOperations() {
+	added := []func(*mount){load.cloneRandomSlice, load.cloneRandomSlice, load.restoreRandomSlice, load.writeRandomFile, load.changeRandomTree, load.changeRemovedFile}
+	load.operations = append(load.operations, slices.Repeat(added, 1+len(load.operations)/16)...)
 }
 
 func TestRandomTrashAndClones(t *testing.T) {
@@ -208,8 +215,7 @@ func TestRandomTrashAndClones(t *testing.T) {
 		sim, err := runSimulation(seed, getTraceOutput(), func(sim *simulation) {
 			sim.enableTrash(sim.drawMilliseconds(3000, 15000, 60000))
 			sim.runWorkload(profile{selected.name, selected.mayMoveOnAccess, func(sim *simulation, load *workload) {
-				added := []func(*mount){load.cloneRandomSlice, load.cloneRandomSlice, load.restoreRandomSlice, load.writeRandomFile, load.changeRandomTree, load.changeRemovedFile}
-				load.operations = append(load.operations, slices.Repeat(added, 1+len(load.operations)/16)...)
+				load.addTrashOperations()
 				selected.run(sim, load)
 			}})
 			sim.checkTrashCounts()

@@ -66,11 +66,13 @@ type trashRestoreRequest struct {
 
 // TrashRestoreResult is volume.TrashRestoreResult in JSON.
 type TrashRestoreResult struct {
-	EntryID         string `json:"entry,omitempty"`
-	RestoredCount   uint64 `json:"restored"`
-	ByteCount       uint64 `json:"bytes"`
-	UnselectedCount uint64 `json:"unselected"`
-	ForbiddenCount  uint64 `json:"forbidden"`
+	EntryID         string               `json:"entry,omitempty"`
+	RestoredCount   uint64               `json:"restored"`
+	ByteCount       uint64               `json:"bytes"`
+	UnselectedCount uint64               `json:"unselected"`
+	ForbiddenCount  uint64               `json:"forbidden"`
+	Missing         []volume.MissingName `json:"missing_names,omitempty"`
+	MissingCount    uint64               `json:"missing"`
 }
 
 // RestoreTrash restores an entry of path.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -154,7 +155,7 @@ func (fs *fileSystem) removeName(request request) error {
 	fs.beginUnlink(request, child)
 	ctx := fs.requireDatabaseLocks(uninterruptible, []kernelcache.Name{kernelName}, request.holdsLock)
 	process, _ := GetProcess(request.Pid)
-	err := remove(volume.WithRemovedChild(fs.applyRequiredChild(ctx, request), child), volume.WithProcess(request.getCaller(), uint64(process)), name.Directory, name.Name)
+	err := remove(volume.WithRemovedChild(fs.applyRequiredChild(ctx, request), child), volume.WithProcess(request.getCaller(), procfs.Thread(process).ReadGlobalID()), name.Directory, name.Name)
 	if err == nil {
 		fs.cache.RecordDentry(kernelName, 0)
 		fs.cache.RecordUnlink(child)

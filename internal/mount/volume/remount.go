@@ -285,6 +285,7 @@ func (volume *Volume) importFile(file *pb.VolumeFile) {
 	if len(file.Locks) > 0 || file.LockLossCount > 0 {
 		confirmed := &state.getLockTable().confirmed
 		confirmed.locks, confirmed.version, confirmed.lossCount = file.Locks, file.LockVersion, file.LockLossCount
+		volume.importLockStarts(state)
 		if confirmed.dependents == nil {
 			confirmed.dependents, confirmed.lostOwners = map[lockDependent]struct{}{}, map[uint64]*lockLoss{}
 		}

@@ -48,6 +48,8 @@ type trashSearch struct {
 	caller *pb.Credentials
 	// exposureTimes has the latest Inode.exposure_time_ns from the root down to each directory that the search has reached.
 	exposureTimes map[uint64]int64
+	// removedDirectories has the entry of each removed directory that the search has listed.
+	removedDirectories map[uint64]*pb.TrashEntry
 }
 
 // trashDirectory is a live or removed directory that the caller can reach from the top of a search.
@@ -55,12 +57,13 @@ type trashDirectory struct {
 	path string
 	// isListable states that the caller may also list it and all directories above it in the search.
 	isListable bool
+	inode      *pb.Inode
 }
 
 // startTrashSearch starts a search at or below trashPath.
 func (volume *Volume) startTrashSearch(ctx context.Context, caller *pb.Credentials, trashPath TrashPath) (*trashSearch, error) {
 	index, err := volume.loadTrashIndex(ctx)
-	search := &trashSearch{index, volume.getEffectiveCaller(caller), map[uint64]int64{}}
+	search := &trashSearch{index, volume.getEffectiveCaller(caller), map[uint64]int64{}, map[uint64]*pb.TrashEntry{}}
 	if err != nil || search.maySearchAnyDirectory() {
 		return search, err
 	}
@@ -94,12 +97,13 @@ func (search *trashSearch) inheritExposureTime(directory *pb.Inode, parent uint6
 	search.exposureTimes[directory.Id] = max(search.getExposureTime(parent), directory.ExposureTimeNs)
 }
 
-// listEntries is trashIndex.listEntries that adds the directories among the entries to exposureTimes.
+// listEntries is trashIndex.listEntries that adds the directories among the entries to exposureTimes and removedDirectories.
 func (search *trashSearch) listEntries(ctx context.Context, directories []uint64, name string) ([]*pb.TrashEntry, error) {
 	entries, err := search.trashIndex.listEntries(ctx, directories, name)
 	for _, entry := range entries {
 		if fragment.IsDirectory(entry.Inode.Id) {
 			search.inheritExposureTime(entry.Inode, entry.Link.Directory)
+			search.removedDirectories[entry.Inode.Id] = entry
 		}
 	}
 	return entries, err
@@ -154,7 +158,7 @@ func (search *trashSearch) findEntries(ctx context.Context, trashPath TrashPath)
 // enterDirectory adds the directory inode, which has link, to directories if the caller can reach it.
 func (search *trashSearch) enterDirectory(directories map[uint64]trashDirectory, parent trashDirectory, name []byte, inode *pb.Inode) {
 	if search.isGranted(inode, permission.Search) {
-		directories[inode.Id] = trashDirectory{path.Join(parent.path, string(name)), parent.isListable && search.isGranted(inode, permission.Read)}
+		directories[inode.Id] = trashDirectory{path.Join(parent.path, string(name)), parent.isListable && search.isGranted(inode, permission.Read), inode}
 	}
 }
 
@@ -197,7 +201,7 @@ func (search *trashSearch) listItems(ctx context.Context, directories map[uint64
 		removed := map[uint64]trashDirectory{}
 		for _, entry := range entries {
 			parent := directories[entry.Link.Directory]
-			if search.couldRead(entry) && (parent.isListable || entry.Inode.Uid == search.caller.GetUid()) {
+			if !entry.IsDiscarded && search.couldRead(entry) && (parent.isListable || entry.Inode.Uid == search.caller.GetUid()) {
 				items = append(items, TrashItem{entry, path.Join(parent.path, string(entry.Link.Name))})
 			}
 			if fragment.IsDirectory(entry.Inode.Id) && search.couldSearch(entry) {

@@ -21,7 +21,7 @@ import (
 // maxTrashCallCount bounds the concurrent requests to each site.
 const maxTrashCallCount = 256
 
-// WithProcess returns caller, which may be nil, with Credentials.process.
+// WithProcess returns caller, which may be nil, with Credentials.process. Its low 32 bits are the Lock.pid of that process, if it can have locks.
 func WithProcess(caller *pb.Credentials, process uint64) *pb.Credentials {
 	if caller = caller.CloneVT(); caller != nil {
 		caller.Process = process
@@ -41,6 +41,8 @@ type trashIndex struct {
 	shards map[uint64][]trashShard
 	// refusal is the first one that has left entries out.
 	refusal error
+	// forgottenTimeNs is the latest TrashReply.forgotten_time_ns.
+	forgottenTimeNs int64
 }
 
 func (volume *Volume) callTrash(ctx context.Context, address trashShard, request *pb.TrashRequest) (*pb.TrashReply, error) {
@@ -63,6 +65,7 @@ func (volume *Volume) loadTrashIndex(ctx context.Context) (*trashIndex, error) {
 		for after := uint64(0); ; {
 			reply, err := volume.callTrash(ctx, address, &pb.TrashRequest{Kind: &pb.TrashRequest_ListDirectories{ListDirectories: after}})
 			index.mutex.Lock()
+			index.forgottenTimeNs = max(index.forgottenTimeNs, reply.GetForgottenTimeNs())
 			for _, after = range reply.GetDirectories() {
 				index.shards[after] = append(index.shards[after], address)
 			}
@@ -100,7 +103,7 @@ func (index *trashIndex) recordRefusal(err error) error {
 	return nil
 }
 
-// listEntries returns the entries of directories, oldest first. name, if not empty, selects those of one name.
+// listEntries returns the entries and tombstones of directories, oldest first. name, if not empty, selects those of one name.
 func (index *trashIndex) listEntries(ctx context.Context, directories []uint64, name string) (entries []*pb.TrashEntry, err error) {
 	linksByShard := map[trashShard][]*pb.ParentLink{}
 	for _, directory := range slices.Compact(slices.Sorted(slices.Values(directories))) {
@@ -112,7 +115,7 @@ func (index *trashIndex) listEntries(ctx context.Context, directories []uint64, 
 		for links := range slices.Chunk(linksByShard[address], maxBatchSize) {
 			for reply := (&pb.TrashReply{HasMore: true}); reply.HasMore; {
 				var err error
-				list := &pb.ListTrash{Links: links, Cursor: reply.Cursor}
+				list := &pb.ListTrash{Links: links, Cursor: reply.Cursor, IncludesTombstones: true}
 				if reply, err = index.volume.callTrash(ctx, address, &pb.TrashRequest{Kind: &pb.TrashRequest_ListEntries{ListEntries: list}}); err != nil {
 					return err
 				}

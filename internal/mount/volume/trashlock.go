@@ -13,10 +13,14 @@ import (
 // rollback journal is. So is one whose name extends that of the locked file, whenever it was written, as a write-ahead log's does.
 // Its return would undo that transaction, so the restore of a tree leaves it in the trash. See journal/trash.md.
 
+// importedStartTimeNs is the exclusiveLockStart.timeNs of a lock from before a takeover.
+const importedStartTimeNs = 1
+
 // exclusiveLockStart describes a file at the request that gave a process its first exclusive lock on it.
 type exclusiveLockStart struct {
 	timeNs int64
-	links  []*pb.ParentLink
+	// links is nil if the process had the lock before a takeover.
+	links []*pb.ParentLink
 }
 
 func (confirmed *confirmedLocks) hasExclusiveLockLocked(process uint32) bool {
@@ -41,20 +45,54 @@ func (volume *Volume) recordLockStartLocked(file *inodeState, lock *pb.Lock, ino
 	volume.lockedFiles.Store(file, nil)
 }
 
+// importLockStarts follows the takeover of the locks of file. Their starts are unknown, so each counts as older than any file.
+func (volume *Volume) importLockStarts(file *inodeState) {
+	confirmed := &file.getLockTable().confirmed
+	confirmed.exclusiveStarts = map[uint32]exclusiveLockStart{}
+	for _, lock := range confirmed.locks {
+		if lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE {
+			confirmed.exclusiveStarts[lock.Pid] = exclusiveLockStart{timeNs: importedStartTimeNs}
+			volume.lockedFiles.Store(file, nil)
+		}
+	}
+}
+
+// findLockStart returns that of the exclusive lock of process on file. isFound is false if it has none.
+func (volume *Volume) findLockStart(ctx context.Context, file *inodeState, process uint32) (start exclusiveLockStart, isFound bool, err error) {
+	confirmed := &file.getLockTable().confirmed
+	confirmed.mutex.Lock()
+	start, isFound = confirmed.exclusiveStarts[process], confirmed.hasExclusiveLockLocked(process)
+	confirmed.mutex.Unlock()
+	if !isFound || start.links != nil || start.timeNs != importedStartTimeNs {
+		return start, isFound, nil
+	}
+	grant, err := volume.inspectFragment(ctx, file.id)
+	if err != nil {
+		return start, true, err
+	}
+	start.links = append([]*pb.ParentLink{}, grant.Inode.Links...)
+	confirmed.mutex.Lock()
+	defer confirmed.mutex.Unlock()
+	if confirmed.exclusiveStarts[process].timeNs == importedStartTimeNs {
+		confirmed.exclusiveStarts[process] = start
+	}
+	return start, true, nil
+}
+
 // findLockedFile returns Credentials.locked_file for the removal of child, which has name, by process. Of several locks, the latest counts.
 func (volume *Volume) findLockedFile(ctx context.Context, process uint32, name Name, child uint64) (lockedFile uint64) {
 	var startNs int64
 	var lockedName string
 	for key := range volume.lockedFiles.Range {
 		file := key.(*inodeState)
-		confirmed := &file.getLockTable().confirmed
-		confirmed.mutex.Lock()
-		start := confirmed.exclusiveStarts[process]
+		start, isFound, err := volume.findLockStart(ctx, file, process)
+		if err != nil { // It may be in that directory.
+			return file.id
+		}
 		linkIndex := slices.IndexFunc(start.links, func(link *pb.ParentLink) bool { return link.Directory == name.Directory })
-		if linkIndex >= 0 && start.timeNs > startNs && confirmed.hasExclusiveLockLocked(process) {
+		if isFound && linkIndex >= 0 && start.timeNs > startNs {
 			lockedFile, lockedName, startNs = file.id, string(start.links[linkIndex].Name), start.timeNs
 		}
-		confirmed.mutex.Unlock()
 	}
 	if lockedFile == 0 || lockedFile == child || strings.HasPrefix(name.Name, lockedName) {
 		return lockedFile

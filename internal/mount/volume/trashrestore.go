@@ -48,6 +48,9 @@ type TrashRestoreResult struct {
 	RestoredCount, ByteCount uint64
 	// UnselectedCount counts the other names that were removed from the tree, and ForbiddenCount those that the caller could not have read or may not create.
 	UnselectedCount, ForbiddenCount uint64
+	// Missing has up to maxMissingCount of the MissingCount other selected names that are not restored, sorted by path.
+	Missing      []MissingName
+	MissingCount uint64
 }
 
 // trashRestorer creates new fragments with the content of trash entries. They share their extents, and the entries stay.
@@ -63,6 +66,11 @@ type trashRestorer struct {
 	children map[uint64]map[string]*pb.TrashEntry
 	// predecessors has the directories that had the name of a removed directory before it. Their entries count as its own.
 	predecessors map[uint64][]uint64
+	// gaps has what the restore of each removed directory is known to lack once its entries are loaded.
+	gaps map[uint64][]string
+	// liveDirectories has those that a restore into a live directory fills, and isTop those that have had request.Source.
+	liveDirectories map[uint64]trashDirectory
+	isTop           map[uint64]bool
 
 	// resultMutex guards result and files.
 	resultMutex sync.Mutex
@@ -78,6 +86,8 @@ type restoredName struct {
 	// path is for errors. mayExist skips a name that exists or that the caller may not create.
 	path     string
 	mayExist bool
+	// parent is the removed directory that the restore has created again for it, or nil.
+	parent *pb.Inode
 	// The restore sets created or, if it has found a directory with the name of a directory, merged.
 	created, merged uint64
 	// template has the attributes of created.
@@ -93,7 +103,8 @@ func (volume *Volume) RestoreTrash(ctx context.Context, caller *pb.Credentials, 
 	}
 	restorer := &trashRestorer{
 		trashSearch: search, request: request, minTimeNs: clock.GetWallTime().Add(-request.Since).UnixNano(),
-		children: map[uint64]map[string]*pb.TrashEntry{}, predecessors: map[uint64][]uint64{}, files: map[[2]uint64]func() (uint64, error){},
+		children: map[uint64]map[string]*pb.TrashEntry{}, predecessors: map[uint64][]uint64{}, gaps: map[uint64][]string{},
+		isTop: map[uint64]bool{}, files: map[[2]uint64]func() (uint64, error){},
 	}
 	var names, laterNames []*restoredName
 	if request.Target.Directory == 0 {
@@ -109,16 +120,26 @@ func (volume *Volume) RestoreTrash(ctx context.Context, caller *pb.Credentials, 
 	if err = restorer.restoreLevels(ctx, names); err == nil {
 		err = restorer.restoreLevels(ctx, laterNames)
 	}
+	slices.SortFunc(restorer.result.Missing, func(a, b MissingName) int { return cmp.Compare(a.Path, b.Path) })
 	if err == nil && restorer.refusal != nil && len(restorer.children) > 0 {
 		err = fmt.Errorf("a part of the tree may be where no answer comes from: %w", restorer.refusal)
 	}
 	return restorer.result, err
 }
 
+// findTopEntries returns the entries that have had request.Source, oldest first, and adds them to isTop.
+func (restorer *trashRestorer) findTopEntries(ctx context.Context) ([]*pb.TrashEntry, error) {
+	entries, err := restorer.findEntries(ctx, restorer.request.Source)
+	for _, entry := range entries {
+		restorer.isTop[entry.Inode.Id] = true
+	}
+	return entries, err
+}
+
 // planEntry selects the entry of request.Source, and loads its tree.
 func (restorer *trashRestorer) planEntry(ctx context.Context) ([]*restoredName, error) {
 	request := restorer.request
-	entries, err := restorer.findEntries(ctx, request.Source)
+	entries, err := restorer.findTopEntries(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -137,9 +158,20 @@ func (restorer *trashRestorer) planEntry(ctx context.Context) ([]*restoredName, 
 	if !restorer.couldRead(entry) {
 		return nil, fmt.Errorf("user %d could not have read it: %w", restorer.caller.GetUid(), syscall.EACCES)
 	}
+	if entry.IsDiscarded {
+		return nil, fmt.Errorf("its entry %s %s; \"trash list\" shows any earlier one for --entry: %w", FormatTrashID(entry), causeDiscarded, syscall.ENOENT)
+	}
+	isExposed, err := restorer.findExposedEntries(ctx, entries)
+	if err != nil {
+		return nil, err
+	}
+	if isExposed[entry] {
+		return nil, fmt.Errorf("it %s: %w", causeExposed, syscall.EACCES)
+	}
 	restorer.remover, restorer.result.EntryID = entry.Remover, FormatTrashID(entry)
 	if fragment.IsDirectory(entry.Inode.Id) {
-		restorer.selectPredecessors(entries)
+		restorer.selectPredecessors(entries, func(earlier *pb.TrashEntry) bool { return isExposed[earlier] })
+		restorer.checkForgottenEntries(request.Target.Name)
 		err = restorer.loadChildren(ctx, []uint64{entry.Inode.Id})
 	}
 	return []*restoredName{{entry: entry, Name: request.Target, path: request.Target.Name}}, err
@@ -155,7 +187,8 @@ func (restorer *trashRestorer) planMissingNames(ctx context.Context) (names, lat
 		return nil, nil, err
 	}
 	maps.DeleteFunc(directories, func(_ uint64, directory trashDirectory) bool { return !directory.isListable })
-	earlier, err := restorer.findEntries(ctx, source)
+	restorer.liveDirectories, restorer.isTop[top] = directories, true
+	earlier, err := restorer.findTopEntries(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -163,8 +196,18 @@ func (restorer *trashRestorer) planMissingNames(ctx context.Context) (names, lat
 	earlier = slices.DeleteFunc(earlier, func(entry *pb.TrashEntry) bool {
 		return !fragment.IsDirectory(entry.Inode.Id) || !restorer.couldRead(entry)
 	})
+	isExposed, err := restorer.findExposedEntries(ctx, earlier)
+	if err != nil {
+		return nil, nil, err
+	}
+	earlier = slices.DeleteFunc(earlier, func(entry *pb.TrashEntry) bool {
+		if isExposed[entry] && entry.TimeNs >= restorer.minTimeNs {
+			restorer.addMissingName(".", describeExposedPredecessor(entry))
+		}
+		return isExposed[entry]
+	})
 	if len(earlier) > 0 {
-		restorer.selectPredecessors(earlier)
+		restorer.selectPredecessors(earlier, func(*pb.TrashEntry) bool { return false })
 		earlierTop = earlier[len(earlier)-1].Inode.Id
 		loaded = append(loaded, earlierTop)
 	}
@@ -175,9 +218,10 @@ func (restorer *trashRestorer) planMissingNames(ctx context.Context) (names, lat
 		return nil, nil, fmt.Errorf("the newest entry of a name may be where no answer comes from: %w", restorer.refusal)
 	}
 	for id, directory := range directories {
-		names = append(names, restorer.listChildren(id, id, directory.path, true)...)
+		names = append(names, restorer.listChildren(id, id, directory.path, nil)...)
 	}
-	return names, restorer.listChildren(earlierTop, top, "", true), nil
+	restorer.checkForgottenEntries(".")
+	return names, restorer.listChildren(earlierTop, top, ".", nil), nil
 }
 
 // loadChildren sets children for directories and for the selected directories below them.
@@ -194,6 +238,7 @@ func (restorer *trashRestorer) loadChildren(ctx context.Context, directories []u
 		if err != nil {
 			return err
 		}
+		restorer.checkRemovalRuns(successors, entries)
 		removals := map[Name][]*pb.TrashEntry{}
 		for _, entry := range entries {
 			if entry.Reason == pb.TrashReason_TRASH_REASON_REMOVED && !sealedtree.IsRemovedStagingDirectory(entry) {
@@ -204,8 +249,12 @@ func (restorer *trashRestorer) loadChildren(ctx context.Context, directories []u
 		var next []uint64
 		for _, id := range directories {
 			for _, name := range restorer.selectChildren(restorer.children[id]) {
-				restorer.selectPredecessors(removals[Name{id, name}])
-				next = append(next, restorer.children[id][name].Inode.Id)
+				newest := restorer.children[id][name]
+				restorer.selectPredecessors(removals[Name{id, name}], func(earlier *pb.TrashEntry) bool {
+					parent := restorer.findParentAtRemoval(newest)
+					return parent != nil && restorer.wouldExpose(earlier, permission.GetAttributes(parent))
+				})
+				next = append(next, newest.Inode.Id)
 			}
 		}
 		directories = next
@@ -214,17 +263,27 @@ func (restorer *trashRestorer) loadChildren(ctx context.Context, directories []u
 }
 
 // selectPredecessors sets predecessors for the last of entries, a directory, to the others that request.Since selects. entries has one path, oldest first.
-func (restorer *trashRestorer) selectPredecessors(entries []*pb.TrashEntry) {
+func (restorer *trashRestorer) selectPredecessors(entries []*pb.TrashEntry, isExposed func(*pb.TrashEntry) bool) {
 	newest := entries[len(entries)-1].Inode.Id
 	for _, entry := range entries[:len(entries)-1] {
 		switch {
 		case restorer.request.Since == 0 || entry.TimeNs < restorer.minTimeNs || !fragment.IsDirectory(entry.Inode.Id):
-		case restorer.couldRead(entry):
-			restorer.predecessors[newest] = append(restorer.predecessors[newest], entry.Inode.Id)
-		default:
+		case !restorer.couldRead(entry):
 			restorer.result.ForbiddenCount++
+		case isExposed(entry):
+			restorer.gaps[newest] = append(restorer.gaps[newest], describeExposedPredecessor(entry))
+		default:
+			restorer.predecessors[newest] = append(restorer.predecessors[newest], entry.Inode.Id)
 		}
 	}
+}
+
+// isSelected reports whether a removal of remover at timeNs is part of the tree.
+func (restorer *trashRestorer) isSelected(remover uint64, timeNs int64) bool {
+	if restorer.request.Since != 0 {
+		return timeNs >= restorer.minTimeNs
+	}
+	return remover == restorer.remover
 }
 
 // selectChildren deletes the entries that stay in the trash from children, and returns the names of the directories among the others. What
@@ -232,12 +291,8 @@ func (restorer *trashRestorer) selectPredecessors(entries []*pb.TrashEntry) {
 func (restorer *trashRestorer) selectChildren(children map[string]*pb.TrashEntry) (directoryNames []string) {
 	isTransactionFile := listTransactionFiles(children)
 	for name, entry := range children {
-		isSelected := entry.Remover == restorer.remover
-		if restorer.request.Since != 0 {
-			isSelected = entry.TimeNs >= restorer.minTimeNs
-		}
 		switch {
-		case !isSelected || isTransactionFile[name]:
+		case !restorer.isSelected(entry.Remover, entry.TimeNs) || isTransactionFile[name]:
 			restorer.result.UnselectedCount++
 			delete(children, name)
 		case !restorer.couldRead(entry):
@@ -250,10 +305,13 @@ func (restorer *trashRestorer) selectChildren(children map[string]*pb.TrashEntry
 	return directoryNames
 }
 
-// listChildren returns the selected entries of the directory source, for the directory target.
-func (restorer *trashRestorer) listChildren(source, target uint64, directoryPath string, mayExist bool) (names []*restoredName) {
+// listChildren returns the selected entries of the directory source, for the directory target, and reports its gaps. parent is restoredName.parent.
+func (restorer *trashRestorer) listChildren(source, target uint64, directoryPath string, parent *pb.Inode) (names []*restoredName) {
+	for _, cause := range restorer.gaps[source] {
+		restorer.addMissingName(directoryPath, cause)
+	}
 	for name, entry := range restorer.children[source] {
-		names = append(names, &restoredName{entry: entry, Name: Name{target, name}, path: path.Join(directoryPath, name), mayExist: mayExist})
+		names = append(names, &restoredName{entry: entry, Name: Name{target, name}, path: path.Join(directoryPath, name), mayExist: parent == nil, parent: parent})
 	}
 	return names
 }
@@ -267,8 +325,10 @@ func (restorer *trashRestorer) restoreLevels(ctx context.Context, names []*resto
 	err := visitRestoredNames(ctx, names, restorer.restoreName)
 	var children []*restoredName
 	for _, name := range names {
-		if directory := cmp.Or(name.merged, name.created); fragment.IsDirectory(directory) {
-			children = append(children, restorer.listChildren(name.entry.Inode.Id, directory, name.path, name.merged != 0)...)
+		if name.merged != 0 {
+			children = append(children, restorer.listChildren(name.entry.Inode.Id, name.merged, name.path, nil)...)
+		} else if fragment.IsDirectory(name.created) {
+			children = append(children, restorer.listChildren(name.entry.Inode.Id, name.created, name.path, name.entry.Inode)...)
 		}
 	}
 	directories := slices.DeleteFunc(names, func(name *restoredName) bool { return !fragment.IsDirectory(name.created) || name.template == nil })
@@ -296,17 +356,31 @@ func visitRestoredNames(ctx context.Context, names []*restoredName, visit func(c
 }
 
 func (restorer *trashRestorer) restoreName(ctx context.Context, name *restoredName) (err error) {
+	var existing Attributes
 	if name.mayExist {
-		existing, err := restorer.writer.Lookup(ctx, name.Directory, name.Name.Name)
-		inode := existing.Attributes
-		if fragment.IsDirectory(inode.ID) && !inode.IsSealed && permission.IsGranted(restorer.caller, permission.Search, inode.GetPermissions()) {
-			name.merged = inode.ID
-		}
-		if err != nil || inode.ID != 0 {
+		found, err := restorer.writer.Lookup(ctx, name.Directory, name.Name.Name)
+		existing = found.Attributes
+		isMergeable := fragment.IsDirectory(name.entry.Inode.Id) && fragment.IsDirectory(existing.ID) && !existing.IsSealed &&
+			permission.IsGranted(restorer.caller, permission.Search, existing.GetPermissions())
+		if err != nil || existing.ID != 0 && !isMergeable {
 			return err
 		}
 	}
+	switch cause, err := restorer.explainOmission(ctx, name); {
+	case err != nil:
+		return err
+	case cause != "":
+		restorer.addMissingName(name.path, cause)
+		return nil
+	case existing.ID != 0:
+		name.merged = existing.ID
+		return nil
+	}
 	name.created, err = restorer.createOrLink(ctx, name)
+	if errors.Is(err, errEntryDiscarded) && (name.mayExist || name.parent != nil) {
+		restorer.addMissingName(name.path, causeDiscarded)
+		return nil
+	}
 	restorer.resultMutex.Lock()
 	defer restorer.resultMutex.Unlock()
 	switch result := &restorer.result; {
@@ -428,7 +502,7 @@ func (restorer *trashRestorer) readContent(ctx context.Context, entry *pb.TrashE
 	request := &pb.TrashRequest{Kind: &pb.TrashRequest_ReadContent{ReadContent: entry.Key.Number}}
 	reply, err := restorer.volume.callTrash(ctx, trashShard{entry.Key.Site, fragment.GetShard(entry.Inode.Id)}, request)
 	if errors.Is(err, syscall.ENOENT) {
-		err = fmt.Errorf("its entry has just been discarded: %w", err)
+		err = errEntryDiscarded
 	}
 	return reply.GetContent(), err
 }

@@ -112,9 +112,11 @@ func (auditor *extentAuditor) serveAuditRequest(request *pb.Message) *pb.Reply {
 		return reply
 	}
 	auditor.waitForLeaderLease()
-	claims := request.GetAuditExtents().GetClaims()
+	claims, ignoresTrash := request.GetAuditExtents().GetClaims(), request.GetAuditExtents().GetIgnoresTrash()
 	verdicts := listVerdicts(reply, request.Fragment, claims)
-	auditor.trash.keepLocalExtents(claims, verdicts)
+	if !ignoresTrash {
+		auditor.trash.keepLocalExtents(claims, verdicts)
+	}
 	if request.From.Node == 0 { // Another shard asks about its references.
 		auditor.keepCapturedExtents(claims, verdicts)
 		return &pb.Reply{Verdicts: verdicts}
@@ -128,7 +130,7 @@ func (auditor *extentAuditor) serveAuditRequest(request *pb.Message) *pb.Reply {
 			}
 		}
 	}
-	for index, verdict := range auditor.auditReferences(references) {
+	for index, verdict := range auditor.askHolders(references, ignoresTrash) {
 		if combined := &verdicts[claimIndices[index]]; !isReleased(verdict) {
 			*combined = pb.ExtentVerdict_EXTENT_VERDICT_KEEP
 		} else if *combined == pb.ExtentVerdict_EXTENT_VERDICT_FREE {
@@ -141,6 +143,11 @@ func (auditor *extentAuditor) serveAuditRequest(request *pb.Message) *pb.Reply {
 
 // auditReferences returns the verdict of each holder, and removes the references that it releases.
 func (auditor *extentAuditor) auditReferences(references []*pb.Reference) []pb.ExtentVerdict {
+	return auditor.askHolders(references, false)
+}
+
+// askHolders is auditReferences with AuditExtents.ignores_trash, with which it removes nothing.
+func (auditor *extentAuditor) askHolders(references []*pb.Reference, ignoresTrash bool) []pb.ExtentVerdict {
 	verdicts, indicesByHolder := make([]pb.ExtentVerdict, len(references)), map[uint64][]int{}
 	for index, reference := range references {
 		indicesByHolder[reference.Holder] = append(indicesByHolder[reference.Holder], index)
@@ -148,7 +155,7 @@ func (auditor *extentAuditor) auditReferences(references []*pb.Reference) []pb.E
 	holders, change := slices.Sorted(maps.Keys(indicesByHolder)), new(pb.ChangeReferences)
 	auditor.scheduler.RunAll(len(holders), func(holderIndex int) {
 		holder := holders[holderIndex]
-		indices, audit := indicesByHolder[holder], &pb.AuditExtents{Site: auditor.config.Site}
+		indices, audit := indicesByHolder[holder], &pb.AuditExtents{Site: auditor.config.Site, IgnoresTrash: ignoresTrash}
 		for _, index := range indices {
 			audit.Claims = append(audit.Claims, &pb.ExtentClaim{Extent: references[index].Extent, File: holder, Fence: references[index].Fence})
 		}
@@ -161,7 +168,7 @@ func (auditor *extentAuditor) auditReferences(references []*pb.Reference) []pb.E
 			}
 		}
 	})
-	if len(change.Removed) > 0 {
+	if len(change.Removed) > 0 && !ignoresTrash {
 		auditor.stager.changeReferences(change)
 	}
 	return verdicts

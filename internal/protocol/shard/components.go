@@ -99,6 +99,7 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 	stager := newExtentStager(term, peers, rpc)
 	compactor := newCompactor(term, moves, stagingCounts, rpc, executor)
 	trash := &trashManager{termContext: term, peers: peers, rpc: rpc, resolver: resolver}
+	term.onTrashAdded = trash.startAnnouncements
 	auditor := newExtentAuditor(term, moves, stagingCounts, peers, rpc, locator, stager, compactor, trash)
 	backoff := newMoveBackoff(term)
 	gatherer := newExtentGatherer(term, stagingCounts, peers, executor, stager, backoff)

@@ -90,8 +90,10 @@ type Config struct {
 	GetSendRate func(site uint32) int64
 	// GetTrashRetention, if not nil, returns for how long a new trash entry lasts. With 0, none is added.
 	GetTrashRetention func() time.Duration
-	// ReportTrashBytes, if not nil, periodically gets the file data that the shard's trash keeps at this site.
-	ReportTrashBytes func(byteCount uint64)
+	// ReportTrashBytes, if not nil, periodically gets the file data that the shard's trash keeps at this site, and the size of its rows.
+	ReportTrashBytes func(extentBytes, rowBytes uint64)
+	// AwaitsDiscard, if not nil, reports whether the trash will give the shard's full nodes enough space for HasFreeSpace.
+	AwaitsDiscard func() bool
 	// CacheBudget bounds the metadata and inline content that is cached from other sites.
 	CacheBudget *CacheBudget
 	// Paging is the zero value for the default limits. A simulation uses small ones.

@@ -33,8 +33,7 @@ type mutationServer struct {
 	compactor     *compactor
 	placer        *placer
 
-	// fullSince is when waitForFreeSpace began to find no space, or 0.
-	fullSince clock.Instant
+	lastSpaceFailure spaceFailure
 
 	mutationLocks   task.MutexMap[mutationKey]
 	targetNameLocks task.MutexMap[linkKey]
@@ -88,6 +87,9 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 		getExempt: func(id uint64) *lease.Session { return server.grantor.getKeptSession(request, id) },
 	}
 	run.origin.SharesTrashContent = run.origin.TrashRetentionNs != 0
+	if mutation.GetRemove() != nil {
+		operations[0].GetSetEntry().IsRemoval = run.origin.TrashRetentionNs != 0 && server.IsFormatActive(format.Version5)
+	}
 	if create := mutation.GetCreate(); create.GetFile() != 0 {
 		run.timeNs = create.TimeNs
 	} else if create != nil { // The write lease of a buffered create keeps other mounts from changing its directory.

@@ -50,6 +50,9 @@ func (term *termContext) runProposal(next proposal) (result *state.Result) {
 		term.changed.Notify(id)
 	}
 	term.suggestAudits(result.Unreferenced)
+	if result.StartsTrash {
+		term.onTrashAdded()
+	}
 	return result
 }
 

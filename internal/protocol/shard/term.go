@@ -21,6 +21,9 @@ const scanBatchSize = 256
 
 // termContext is what all components of a Leader share: the clock, the applied state, the log and the network.
 type termContext struct {
+	// onTrashAdded follows each command that has added an entry to an empty trash.
+	onTrashAdded func()
+
 	config    Config
 	env       Environment
 	view      state.View

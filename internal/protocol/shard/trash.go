@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -16,7 +17,6 @@ const (
 	trashExpiryInterval = 2 * time.Second
 	// An orphan that outlasts maxOrphanDeletionTime is open, or waits for a silent mount or site.
 	maxOrphanDeletionTime = fragment.OrphanTimeout + 2*orphanScanInterval + referenceQueryInterval
-	maxTrashDiscardTime   = 30 * time.Second
 	// These bound one reply, and so the time for which other requests wait.
 	maxListedTrashDirectories = 1024
 	maxListedTrashBytes       = 128 << 10
@@ -36,6 +36,14 @@ type trashManager struct {
 	// The entries up to observedNumber existed at observedAt.
 	observedNumber uint64
 	observedAt     clock.Instant
+
+	// candidates is nil unless a node has lacked space within candidateIndexLifetime. candidateLock excludes a discard from its extension.
+	candidates    *candidateIndex
+	candidateLock task.Mutex
+
+	// announcedSites has a bit set of the sites that have last confirmed, in this term, an empty trash, and one of those for a nonempty one.
+	announcedSites    struct{ empty, nonempty uint32 }
+	announcementLocks task.MutexMap[uint32]
 }
 
 func (term *termContext) getTrashRetentionNs() int64 {
@@ -45,26 +53,12 @@ func (term *termContext) getTrashRetentionNs() int64 {
 	return int64(term.config.GetTrashRetention())
 }
 
-// waitForFreeSpace reports whether the shard has space for rows. With a trash, it waits during the first maxTrashDiscardTime
-// without any, in which the full nodes have the site's oldest entries discarded and their databases free those.
-func (server *mutationServer) waitForFreeSpace() bool {
-	for !server.env.HasFreeSpace() {
-		now := server.env.Now()
-		if server.fullSince == 0 {
-			server.fullSince = now
-		}
-		if server.getTrashRetentionNs() == 0 || now.Sub(server.fullSince) >= maxTrashDiscardTime {
-			return false
-		}
-		server.scheduler.Sleep(livenessPollInterval)
-	}
-	server.fullSince = 0
-	return true
-}
-
 func (trash *trashManager) serveTrashRequest(message *pb.Message, request *pb.TrashRequest) *pb.Reply {
 	switch request.GetKind().(type) {
-	case *pb.TrashRequest_ListOldest, *pb.TrashRequest_DiscardThrough:
+	case *pb.TrashRequest_ListDirectories, *pb.TrashRequest_ListEntries, *pb.TrashRequest_ReadContent, nil:
+	case *pb.TrashRequest_Announce:
+		return trash.serveAnnouncement(message.From, request.GetAnnounce())
+	default:
 		if message.From.Node == 0 {
 			return makeErrno(syscall.EPERM)
 		}
@@ -90,7 +84,7 @@ func (trash *trashManager) serveLocalRequest(request *pb.TrashRequest) *pb.Reply
 			return failure
 		}
 		reply.Directories = trash.view.ListTrashDirectories(min(kind.ListDirectories, math.MaxUint64-1), maxListedTrashDirectories)
-		reply.HasMore = len(reply.Directories) == maxListedTrashDirectories
+		reply.HasMore, reply.ForgottenTimeNs = len(reply.Directories) == maxListedTrashDirectories, trash.view.GetForgottenTrashTime()
 	case *pb.TrashRequest_ListEntries:
 		trash.listEntries(kind.ListEntries, reply)
 	case *pb.TrashRequest_ReadContent:
@@ -102,6 +96,15 @@ func (trash *trashManager) serveLocalRequest(request *pb.TrashRequest) *pb.Reply
 		trash.listOldest(kind.ListOldest, reply)
 	case *pb.TrashRequest_DiscardThrough:
 		reply.Extents = trash.discardOldest(func(entry *pb.TrashEntry) bool { return entry.Key.Number <= kind.DiscardThrough })
+	case *pb.TrashRequest_ListUsage:
+		reply.Usage = trash.updateCandidates().listUsage()
+	case *pb.TrashRequest_ListCandidates:
+		trash.listCandidates(kind.ListCandidates, reply)
+	case *pb.TrashRequest_Discard:
+		if !trash.IsFormatActive(format.Version5) {
+			return makeErrno(syscall.ENOSYS)
+		}
+		reply.Extents = trash.discardEntries(kind.Discard)
 	default:
 		return makeErrno(syscall.ENOSYS)
 	}
@@ -126,7 +129,7 @@ func (trash *trashManager) waitForRemovals() (failure *pb.Reply) {
 func (trash *trashManager) listEntries(list *pb.ListTrash, reply *pb.TrashReply) {
 	byteCount, now := 0, trash.env.GetWallTime()
 	trash.view.ScanTrashNames(list, func(entry *pb.TrashEntry, cursor []byte) bool {
-		if entry.ExpiryTimeNs > now {
+		if entry.ExpiryTimeNs > now && (!entry.IsDiscarded || list.IncludesTombstones) {
 			reply.Entries = append(reply.Entries, entry)
 		}
 		byteCount += entry.SizeVT()
@@ -135,6 +138,7 @@ func (trash *trashManager) listEntries(list *pb.ListTrash, reply *pb.TrashReply)
 	})
 }
 
+// listOldest serves the nodes until format 5 is active.
 func (trash *trashManager) listOldest(maxBytes uint64, reply *pb.TrashReply) {
 	var byteCount uint64
 	for after := uint64(0); !reply.HasMore; {
@@ -158,13 +162,16 @@ func (trash *trashManager) listOldest(maxBytes uint64, reply *pb.TrashReply) {
 
 // isHeldByOrphan reports whether the extents or the inline content of entry are still those of its removed file, which is not old enough to be deleted.
 func (trash *trashManager) isHeldByOrphan(entry *pb.TrashEntry) bool {
-	age := time.Duration(trash.env.GetWallTime() - entry.TimeNs)
 	hasBytesOfFile := entry.ExtentBytes > 0 || trash.view.HasSharedContent(entry)
-	if !hasBytesOfFile || entry.Reason == pb.TrashReason_TRASH_REASON_TRUNCATED || age.Abs() > maxOrphanDeletionTime {
+	if !hasBytesOfFile || entry.Reason == pb.TrashReason_TRASH_REASON_TRUNCATED || !trash.isRecent(entry) {
 		return false
 	}
 	file := trash.view.GetHeader(entry.Inode.Id)
 	return file != nil && len(file.Links) == 0
+}
+
+func (trash *trashManager) isRecent(entry *pb.TrashEntry) bool {
+	return time.Duration(trash.env.GetWallTime()-entry.TimeNs).Abs() <= maxOrphanDeletionTime
 }
 
 // discardOldest discards entries up to the first for which isDue is false, and returns their extents at this site.
@@ -181,13 +188,15 @@ func (trash *trashManager) discardOldest(isDue func(*pb.TrashEntry) bool) (exten
 			}
 			numbers, byteCount = append(numbers, entry.Key.Number), byteCount+entry.Inode.Size
 		}
-		extents = append(extents, trash.discardEntries(numbers)...)
+		extents = append(extents, trash.discardEntries(&pb.DiscardTrash{Numbers: numbers})...)
 	}
 }
 
 // discardEntries returns their extents at this site.
-func (trash *trashManager) discardEntries(numbers []uint64) (extents []*pb.Extent) {
-	result := trash.proposeCommand(&pb.Command{Kind: &pb.Command_DiscardTrash{DiscardTrash: &pb.DiscardTrash{Numbers: numbers}}})
+func (trash *trashManager) discardEntries(command *pb.DiscardTrash) (extents []*pb.Extent) {
+	defer trash.candidateLock.Lock(trash.scheduler)()
+	result := trash.proposeCommand(&pb.Command{Kind: &pb.Command_DiscardTrash{DiscardTrash: command}})
+	trash.candidates.recordDiscards(trash.view, result.DiscardedTrash)
 	for _, claim := range result.Unreferenced {
 		if claim.Extent.Site == trash.config.Site {
 			extents = append(extents, claim.Extent)
@@ -199,8 +208,10 @@ func (trash *trashManager) discardEntries(numbers []uint64) (extents []*pb.Exten
 // startExpiry discards the entries that have expired, and those that take space at another site which has none left.
 func (trash *trashManager) startExpiry() {
 	if report := trash.config.ReportTrashBytes; report != nil {
-		report(trash.view.GetTrashBytes())
+		report(trash.view.GetTrashBytes(), trash.view.GetTrashRowBytes())
 	}
+	trash.dropIdleCandidates()
+	trash.startAnnouncements()
 	oldest := trash.view.ListTrashEntries(0, 1)
 	if len(oldest) == 0 {
 		return
@@ -212,7 +223,11 @@ func (trash *trashManager) startExpiry() {
 		trash.discardOldest(trash.hasExpired)
 		for _, number := range trash.view.ListForeignTrash(0, scanBatchSize) {
 			if slices.ContainsFunc(fragment.ListSites(trash.view.GetTrashEntry(number).GetForeignSites()), trash.isShortOfSpace) {
-				trash.discardEntries([]uint64{number})
+				command := &pb.DiscardTrash{Numbers: []uint64{number}}
+				if trash.IsFormatActive(format.Version5) {
+					command = &pb.DiscardTrash{Emptied: command.Numbers}
+				}
+				trash.discardEntries(command)
 				break // The site reports its space again before the next one.
 			}
 		}

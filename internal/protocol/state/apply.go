@@ -40,6 +40,10 @@ type Result struct {
 	HolderRegistryChange *pb.ChangeHolderRegistry
 	// LeaseSummaries is the command, if it was one.
 	LeaseSummaries *pb.SummarizeLeases
+	// DiscardedTrash has the entries and tombstones that a DiscardTrash has deleted or emptied.
+	DiscardedTrash []*pb.TrashEntry
+	// StartsTrash states that the command has added an entry to an empty trash.
+	StartsTrash bool
 }
 
 // machine applies one command.
@@ -48,6 +52,8 @@ type machine struct {
 	store       kv.Store
 	site, shard uint32
 	index       uint64
+	// startsTrash becomes Result.StartsTrash.
+	startsTrash bool
 }
 
 // Apply applies the encoded pb.Command at log position index to the rows of shard at site.
@@ -62,7 +68,7 @@ func ApplyInProgram(latest format.Version, site, shard uint32, store kv.Store, i
 	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
 		panic(fmt.Errorf("decode command %d of shard %d: %w", index, shard, err))
 	}
-	state := &machine{NewView(store), store, site, shard, index}
+	state := &machine{View: NewView(store), store: store, site: site, shard: shard, index: index}
 	if err := state.adoptFormat(command, encoded, latest); err != nil {
 		panic(fmt.Errorf("apply command %d of shard %d: %w", index, shard, err))
 	}
@@ -86,6 +92,8 @@ func ApplyInProgram(latest format.Version, site, shard uint32, store kv.Store, i
 		result = state.applyChanges(kind.ApplyChanges)
 	case *pb.Command_DiscardTrash:
 		result = state.discardTrash(kind.DiscardTrash)
+	case *pb.Command_RecordPeerTrash:
+		state.recordPeerTrash(kind.RecordPeerTrash)
 	case *pb.Command_SetMoveOrders:
 		result = state.setMoveOrders(kind.SetMoveOrders)
 	case *pb.Command_StoreEntries:
@@ -137,6 +145,7 @@ func ApplyInProgram(latest format.Version, site, shard uint32, store kv.Store, i
 	default:
 		panic(fmt.Errorf("command %d of shard %d has an unknown kind: a newer version wrote it", index, shard))
 	}
+	result.StartsTrash = state.startsTrash
 	return result
 }
 

@@ -19,7 +19,7 @@ func PlanBatchedChange(change *pb.BatchedChange) []*pb.Operation {
 		return []*pb.Operation{operation}
 	}
 	operation.Kind = &pb.Operation_ChangeLink{ChangeLink: &pb.ChangeLink{Removed: link}}
-	removal := &pb.SetEntry{Entry: &pb.Entry{Name: link.Name}, ExpectedChild: change.Fragment}
+	removal := &pb.SetEntry{Entry: &pb.Entry{Name: link.Name}, ExpectedChild: change.Fragment, IsRemoval: true}
 	return []*pb.Operation{{Fragment: link.Directory, Kind: &pb.Operation_SetEntry{SetEntry: removal}}, operation}
 }
 

@@ -91,6 +91,11 @@ const (
 	// No entry up to counterTrashStart exists, so no scan passes their tombstones.
 	counterTrashStart
 	counterTrashBytes
+	counterTrashRowBytes
+	counterDiscardedRowBytes
+	counterForgottenTrashTime
+	// counterPeerTrash has the result of encodePeerTrash for each other site.
+	counterPeerTrash
 )
 
 // counterFormat holds the result of View.GetFormat, unless that is format.Baseline.

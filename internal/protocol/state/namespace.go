@@ -81,6 +81,7 @@ func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error 
 	}
 	countEntry(directory, current, -1)
 	countEntry(directory, entry, 1)
+	edit.updateRemovalRun(directory, operation)
 	if directory.DataVersion++; operation.IsRelink && (current.Child != 0 || !edit.hasOtherName(directory.Id, entry)) {
 		directory.RelinkVersion = directory.DataVersion
 	}

@@ -26,7 +26,7 @@ func (state *machine) changeReferences(command *pb.ChangeReferences) *Result {
 			state.store.Set(makeReferenceKey(tablePendingReference, added), encoded)
 		}
 		state.store.Set(makeReferenceKey(tableReference, added), encoded)
-		state.setFlag(makeHolderKey(added), true)
+		state.setHolder(added, true)
 	}
 	for _, settled := range command.Settled {
 		state.store.Delete(makeReferenceKey(tablePendingReference, settled))
@@ -35,7 +35,7 @@ func (state *machine) changeReferences(command *pb.ChangeReferences) *Result {
 		if stored := state.getReference(removed); stored != nil && stored.Serial == removed.Serial {
 			state.store.Delete(makeReferenceKey(tableReference, stored))
 			state.store.Delete(makeReferenceKey(tablePendingReference, stored))
-			state.store.Delete(makeHolderKey(stored))
+			state.setHolder(stored, false)
 			stored.Extent.Site = state.site
 			result.Unreferenced = append(result.Unreferenced, &pb.ExtentClaim{Extent: stored.Extent, File: stored.Extent.ClaimFile})
 		}

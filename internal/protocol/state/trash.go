@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -15,7 +16,8 @@ import (
 // The fragment itself goes on as it would without a trash. See journal/trash.md.
 //
 // Invariants:
-//   - An entry never changes or moves, and no read, lease or handoff of a fragment depends on it.
+//   - An entry never moves, its content never changes, and no read, lease or handoff of a fragment depends on it.
+//   - A tombstone has no content, no extent and no row but those in tableTrash and tableTrashName.
 //   - Each of its extents at this site has a row in tableTrashExtent.
 //   - If it has an extent at another site, Inode.foreign_trash of its file lists it, and that file is not deleted before it.
 
@@ -46,12 +48,27 @@ func (edit *change) recordExposure(inode *pb.Inode, before permission.Attributes
 	if !fragment.IsDirectory(inode.Id) || inode.Id == edit.created {
 		return
 	}
-	const readAndSearchBits = 0o555
-	after, change := permission.GetAttributes(inode), operation.GetChangeLink()
-	mayAdmitMoreUsers := after.Mode&^before.Mode&readAndSearchBits != 0 || after.UID != before.UID || after.GID != before.GID || after.ACL != before.ACL
+	change := operation.GetChangeLink()
 	changesParent := change.GetRemoved() != nil && change.Added != nil && change.Added.Directory != change.Removed.Directory
-	if changesParent || mayAdmitMoreUsers && !before.IsGrantedToEveryone(permission.Read|permission.Search) {
+	if changesParent || permission.MayAdmitMoreUsers(before, permission.GetAttributes(inode)) {
 		inode.ExposureTimeNs = max(inode.ExposureTimeNs, edit.timeNs)
+	}
+}
+
+// getRemover returns TrashEntry.remover.
+func (edit *change) getRemover() uint64 {
+	return cmp.Or(edit.origin.Credentials.GetProcess(), edit.origin.Mount)
+}
+
+// updateRemovalRun follows operation on directory. The count lets a restore see that entries are missing, wherever they were.
+func (edit *change) updateRemovalRun(directory *pb.Inode, operation *pb.SetEntry) {
+	switch run := directory.RemovalRun; {
+	case !operation.IsRemoval || edit.origin.GetTrashRetentionNs() == 0 || !edit.state.IsFormatActive(format.Version5):
+		directory.RemovalRun = nil
+	case run != nil && run.Remover == edit.getRemover():
+		run.Count, run.StartTimeNs = run.Count+1, min(run.StartTimeNs, edit.timeNs)
+	default:
+		directory.RemovalRun = &pb.RemovalRun{Remover: edit.getRemover(), Count: 1, StartTimeNs: edit.timeNs}
 	}
 }
 
@@ -77,9 +94,10 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 	edit.trashEntryCount++
 	entry := &pb.TrashEntry{
 		Key: &pb.TrashKey{Site: state.site, Number: state.GetLastTrashNumber() + edit.trashEntryCount}, Link: link, Reason: reason,
-		TimeNs: edit.timeNs, ExpiryTimeNs: edit.timeNs + edit.origin.TrashRetentionNs, Uid: caller.GetUid(), Remover: cmp.Or(caller.GetProcess(), edit.origin.Mount),
+		TimeNs: edit.timeNs, ExpiryTimeNs: edit.timeNs + edit.origin.TrashRetentionNs, Uid: caller.GetUid(), Remover: edit.getRemover(),
 		Inode: copyAttributes(inode), Directory: copyAttributes(state.getOwnedOrPinned(link.Directory)), LockedFile: caller.GetLockedFile(),
 	}
+	entry.Inode.RemovalRun = inode.RemovalRun.CloneVT()
 	stored := state.AddSlices(&pb.Inode{Id: inode.Id, Slices: inode.Slices, OmittedSliceCount: inode.OmittedSliceCount})
 	content := &pb.TrashContent{Slices: fragment.ShareSlices(stored.Slices, inode.Id)}
 	// Only an open descriptor can change a file that has lost its last name.
@@ -104,7 +122,15 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 		inode.ForeignTrash = append(slices.DeleteFunc(inode.ForeignTrash, state.isKnownDiscarded), entry.Key)
 	}
 	encodedContent := Encode(content) // Earlier writes of the change may replace the inline content.
+	if state.IsFormatActive(format.Version5) {
+		entry.TracksReferences = !isSharedByName && entry.ExtentBytes > 0
+		entry.RowBytes = computeTrashRowBytes(entry) + uint64(len(encodedContent)+trashKeyBytes*len(extents))
+		if sharesContent {
+			entry.RowBytes += uint64(inode.InlineLength)
+		}
+	}
 	edit.addWrite(func() {
+		state.startsTrash = state.startsTrash || state.IsTrashEmpty()
 		number := state.advanceCounter(counterLastTrashEntry, 0, 1)
 		state.store.Set(makeKey(tableTrash, number), Encode(entry))
 		if len(encodedContent) > 0 {
@@ -115,11 +141,6 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 		}
 		state.indexTrashEntry(entry, extents, true)
 	})
-}
-
-// isSharedExtent reports whether extent, which has a claim_file, was stored for another fragment than file or has a reference of one.
-func (view View) isSharedExtent(extent *pb.Extent, file uint64) bool {
-	return extent.ClaimFile != file || slices.ContainsFunc(view.ListExtentReferences(extent), func(reference *pb.Reference) bool { return reference.Holder != file })
 }
 
 func (view View) getOwnedOrPinned(directory uint64) *pb.Inode {
@@ -152,47 +173,20 @@ func (state *machine) indexTrashEntry(entry *pb.TrashEntry, extents []*pb.Extent
 	if entry.ForeignSites != 0 {
 		state.setFlag(makeKey(tableForeignTrash, number), isPresent)
 	}
-	switch byteCount := entry.ExtentBytes - entry.SharedBytes; {
-	case byteCount == 0:
-	case isPresent:
-		state.setCounter(counterTrashBytes, 0, state.GetTrashBytes()+byteCount)
-	default:
-		state.setCounter(counterTrashBytes, 0, state.GetTrashBytes()-byteCount)
-	}
+	state.countTrashEntry(entry, isPresent)
 }
 
-func (state *machine) discardTrash(command *pb.DiscardTrash) *Result {
-	result := new(Result)
-	for _, number := range command.Numbers {
-		entry := state.GetTrashEntry(number)
-		if entry == nil {
-			continue
-		}
-		var extents []*pb.Extent
-		if entry.ExtentBytes > 0 || entry.ForeignSites != 0 {
-			extents = fragment.ListReplicatedExtents(state.getTrashContentRow(number).Slices)
-		}
-		for _, extent := range extents {
-			result.Unreferenced = append(result.Unreferenced, &pb.ExtentClaim{Extent: extent, File: extent.ClaimFile})
-		}
-		state.indexTrashEntry(entry, extents, false)
-		if state.HasSharedContent(entry) {
-			state.endContentSharing(entry.Inode.Id)
-		}
-		state.store.Delete(makeKey(tableTrash, number))
-		state.store.Delete(makeKey(tableTrashContent, number))
-	}
-	start := state.GetLastTrashNumber()
-	if oldest := state.ListTrashEntries(0, 1); len(oldest) > 0 {
-		start = oldest[0].Key.Number - 1
-	}
-	state.setCounter(counterTrashStart, 0, start)
-	return result
+// GetTrashRow returns the entry or the tombstone with number, or nil.
+func (view View) GetTrashRow(number uint64) *pb.TrashEntry {
+	return getMessage[pb.TrashEntry](view, makeKey(tableTrash, number))
 }
 
 // GetTrashEntry returns nil if the entry has been discarded.
 func (view View) GetTrashEntry(number uint64) *pb.TrashEntry {
-	return getMessage[pb.TrashEntry](view, makeKey(tableTrash, number))
+	if entry := view.GetTrashRow(number); !entry.GetIsDiscarded() {
+		return entry
+	}
+	return nil
 }
 
 // GetTrashContent returns the content of an existing entry. It is never nil.
@@ -211,10 +205,7 @@ func (view View) getTrashContentRow(number uint64) *pb.TrashContent {
 // GetLastTrashNumber returns the number of the latest entry that was added, or 0.
 func (view View) GetLastTrashNumber() uint64 { return view.getCounter(counterLastTrashEntry, 0) }
 
-// GetTrashBytes sums TrashEntry.extent_bytes without TrashEntry.shared_bytes, which a discard may not free.
-func (view View) GetTrashBytes() uint64 { return view.getCounter(counterTrashBytes, 0) }
-
-// ListTrashEntries returns up to limit entries whose numbers are above after, oldest first.
+// ListTrashEntries returns up to limit entries and tombstones whose numbers are above after, oldest first.
 func (view View) ListTrashEntries(after uint64, limit int) []*pb.TrashEntry {
 	after = max(after, view.getCounter(counterTrashStart, 0))
 	if after >= view.GetLastTrashNumber() {
@@ -233,7 +224,7 @@ func (view View) ListTrashDirectories(after uint64, limit int) []uint64 {
 	return view.listDistinctIDs(tableTrashName, after, limit)
 }
 
-// ScanTrashNames calls visit, until it returns false, for the entries that list selects. A cursor continues after its entry.
+// ScanTrashNames calls visit, until it returns false, for the entries and tombstones that list selects. A cursor continues after its entry.
 func (view View) ScanTrashNames(list *pb.ListTrash, visit func(entry *pb.TrashEntry, cursor []byte) bool) {
 	for _, link := range list.GetLinks() {
 		prefix, isStopped := makeTrashNamePrefix(link), false
@@ -244,7 +235,7 @@ func (view View) ScanTrashNames(list *pb.ListTrash, visit func(entry *pb.TrashEn
 			continue
 		}
 		view.rows.Scan(prefix, start, func(key, _ []byte) bool {
-			isStopped = !visit(view.GetTrashEntry(binary.BigEndian.Uint64(key[len(key)-numberLength:])), append(bytes.Clone(key), 0))
+			isStopped = !visit(view.GetTrashRow(binary.BigEndian.Uint64(key[len(key)-numberLength:])), append(bytes.Clone(key), 0))
 			return !isStopped
 		})
 		if isStopped {
@@ -260,4 +251,27 @@ func (view View) IsInTrash(extent *pb.Extent) (isFound bool) {
 		return false
 	})
 	return isFound
+}
+
+// encodePeerTrash returns a value that increases with each change of the announcing shard's trash.
+func encodePeerTrash(announcement *pb.PeerTrash) uint64 {
+	if announcement.IsEmpty {
+		return 2*announcement.LastNumber + 1
+	}
+	return 2 * announcement.LastNumber
+}
+
+func (state *machine) recordPeerTrash(announcement *pb.PeerTrash) {
+	state.setCounter(counterPeerTrash, announcement.Site, max(state.getCounter(counterPeerTrash, announcement.Site), encodePeerTrash(announcement)))
+}
+
+// HasPeerTrash reports whether the latest announcement of site was that it has entries in this shard.
+func (view View) HasPeerTrash(site uint32) bool {
+	value := view.getCounter(counterPeerTrash, site)
+	return value != 0 && value%2 == 0
+}
+
+// IsTrashEmpty reports whether the shard has neither an entry nor a tombstone. It reads no row of one.
+func (view View) IsTrashEmpty() bool {
+	return view.getCounter(counterTrashStart, 0) >= view.GetLastTrashNumber()
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"testing"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -49,4 +50,27 @@ func TestTrashBytesExcludeSharedExtents(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTrashBytesFollowLaterReferences(t *testing.T) {
+	const length, otherFile = 1000, 99
+	file, extent := newWrittenFile(false), &pb.Extent{Sequence: 1, Length: length, Site: 1}
+	commit := makeCommit(file.id, &pb.ContentChange{Size: length, Slices: []*pb.Slice{{Length: length, Extent: extent}}})
+	commit.GetCommitWrite().Release = true
+	expectCode(t, file.applyOperations(commit), pb.Code_CODE_OK)
+	truncation := file.buildCommand(&pb.Operation{Fragment: file.id, Kind: &pb.Operation_SetAttributes{SetAttributes: &pb.SetAttributes{Size: new(uint64)}}})
+	truncation.Format, truncation.GetExecute().Origin.TrashRetentionNs = format.Version5.Encode(), 1
+	expectCode(t, file.applyCommand(truncation), pb.Code_CODE_OK)
+	extent.ClaimFile = file.id
+	changeReferences := func(change *pb.ChangeReferences, expectedBytes uint64) {
+		t.Helper()
+		file.applyCommand(&pb.Command{Kind: &pb.Command_ChangeReferences{ChangeReferences: change}})
+		if actual := file.GetTrashBytes(); actual != expectedBytes {
+			t.Errorf("after %v the trash counts %d bytes, expected %d", change, actual, expectedBytes)
+		}
+	}
+	changeReferences(&pb.ChangeReferences{Added: []*pb.Reference{{Extent: extent, Holder: otherFile}}}, 0)
+	changeReferences(&pb.ChangeReferences{Added: []*pb.Reference{{Extent: extent, Holder: otherFile + 1}}}, 0)
+	changeReferences(&pb.ChangeReferences{Removed: file.ListExtentReferences(extent)[:1]}, 0)
+	changeReferences(&pb.ChangeReferences{Removed: file.ListExtentReferences(extent)}, length)
 }

@@ -198,6 +198,8 @@ type FsckPage struct {
 	// data is empty if no site has the extent.
 	Data  []byte            `protobuf:"bytes,13,opt,name=data,proto3" json:"data,omitempty"`
 	Trash []*FsckTrashEntry `protobuf:"bytes,250,rep,name=trash,proto3" json:"trash,omitempty"`
+	// trash_sites answers after_trash too. It is the bit set of the other sites that have last announced entries in this shard.
+	TrashSites uint32 `protobuf:"fixed32,460,opt,name=trash_sites,json=trashSites,proto3" json:"trash_sites,omitempty"`
 	// last_scanned is the fragment at which a page of records with has_more ends. It need not have a record.
 	LastScanned   uint64 `protobuf:"fixed64,330,opt,name=last_scanned,json=lastScanned,proto3" json:"last_scanned,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -288,6 +290,13 @@ func (x *FsckPage) GetTrash() []*FsckTrashEntry {
 		return x.Trash
 	}
 	return nil
+}
+
+func (x *FsckPage) GetTrashSites() uint32 {
+	if x != nil {
+		return x.TrashSites
+	}
+	return 0
 }
 
 func (x *FsckPage) GetLastScanned() uint64 {
@@ -835,7 +844,7 @@ const file_fsck_proto_rawDesc = "" +
 	"\aFsckKey\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12+\n" +
-	"\x11includes_manifest\x18\x03 \x01(\bR\x10includesManifest\"\xd5\x02\n" +
+	"\x11includes_manifest\x18\x03 \x01(\bR\x10includesManifest\"\xf7\x02\n" +
 	"\bFsckPage\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.roamfs.FsckRecordR\arecords\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1a\n" +
@@ -847,7 +856,9 @@ const file_fsck_proto_rawDesc = "" +
 	"\x05moves\x18\v \x03(\v2\x0f.roamfs.PointerR\x05moves\x12#\n" +
 	"\rmove_sequence\x18\f \x01(\x04R\fmoveSequence\x12\x12\n" +
 	"\x04data\x18\r \x01(\fR\x04data\x12-\n" +
-	"\x05trash\x18\xfa\x01 \x03(\v2\x16.roamfs.FsckTrashEntryR\x05trash\x12\"\n" +
+	"\x05trash\x18\xfa\x01 \x03(\v2\x16.roamfs.FsckTrashEntryR\x05trash\x12 \n" +
+	"\vtrash_sites\x18\xcc\x03 \x01(\aR\n" +
+	"trashSites\x12\"\n" +
 	"\flast_scanned\x18\xca\x02 \x01(\x06R\vlastScanned\"\xf2\x01\n" +
 	"\x0eFsckTrashEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +

@@ -86,6 +86,7 @@ func (m *FsckPage) CloneVT() *FsckPage {
 	r := new(FsckPage)
 	r.HasMore = m.HasMore
 	r.MoveSequence = m.MoveSequence
+	r.TrashSites = m.TrashSites
 	r.LastScanned = m.LastScanned
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*FsckRecord, len(rhs))
@@ -476,6 +477,14 @@ func (m *FsckPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrashSites != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.TrashSites))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe5
 	}
 	if m.LastScanned != 0 {
 		i -= 8
@@ -1181,6 +1190,9 @@ func (m *FsckPage) SizeVT() (n int) {
 	}
 	if m.LastScanned != 0 {
 		n += 10
+	}
+	if m.TrashSites != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2041,6 +2053,16 @@ func (m *FsckPage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastScanned = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 460:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashSites", wireType)
+			}
+			m.TrashSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TrashSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3854,6 +3876,16 @@ func (m *FsckPage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LastScanned = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 460:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashSites", wireType)
+			}
+			m.TrashSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TrashSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1496,6 +1496,8 @@ type Capacity struct {
 	IncludesRows bool `protobuf:"varint,461,opt,name=includes_rows,json=includesRows,proto3" json:"includes_rows,omitempty"`
 	// awaits_discard states that the node is full, and that the trash will give it space.
 	AwaitsDiscard bool `protobuf:"varint,462,opt,name=awaits_discard,json=awaitsDiscard,proto3" json:"awaits_discard,omitempty"`
+	// awaits_disk states that a disk with replicas has been offline for less than the replacement timeout.
+	AwaitsDisk    bool `protobuf:"varint,463,opt,name=awaits_disk,json=awaitsDisk,proto3" json:"awaits_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1582,6 +1584,13 @@ func (x *Capacity) GetIncludesRows() bool {
 func (x *Capacity) GetAwaitsDiscard() bool {
 	if x != nil {
 		return x.AwaitsDiscard
+	}
+	return false
+}
+
+func (x *Capacity) GetAwaitsDisk() bool {
+	if x != nil {
+		return x.AwaitsDisk
 	}
 	return false
 }
@@ -1774,7 +1783,7 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x0flearner_version\x18\x02 \x01(\x04R\x0elearnerVersion\x12\"\n" +
 	"\ris_extent_set\x18\x03 \x01(\bR\visExtentSet\x12)\n" +
 	"\x10uncopied_version\x18\x04 \x01(\x04R\x0funcopiedVersion\x12&\n" +
-	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\"\xbb\x02\n" +
+	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\"\xdd\x02\n" +
 	"\bCapacity\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
@@ -1785,7 +1794,9 @@ const file_sitemap_proto_rawDesc = "" +
 	"trashBytes\x12'\n" +
 	"\x0ftrash_row_bytes\x18\xcc\x03 \x01(\x04R\rtrashRowBytes\x12$\n" +
 	"\rincludes_rows\x18\xcd\x03 \x01(\bR\fincludesRows\x12&\n" +
-	"\x0eawaits_discard\x18\xce\x03 \x01(\bR\rawaitsDiscard\"6\n" +
+	"\x0eawaits_discard\x18\xce\x03 \x01(\bR\rawaitsDiscard\x12 \n" +
+	"\vawaits_disk\x18\xcf\x03 \x01(\bR\n" +
+	"awaitsDisk\"6\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +

@@ -445,6 +445,7 @@ func (m *Capacity) CloneVT() *Capacity {
 	r.TrashRowBytes = m.TrashRowBytes
 	r.IncludesRows = m.IncludesRows
 	r.AwaitsDiscard = m.AwaitsDiscard
+	r.AwaitsDisk = m.AwaitsDisk
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1742,6 +1743,18 @@ func (m *Capacity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsDisk {
+		i--
+		if m.AwaitsDisk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.AwaitsDiscard {
 		i--
 		if m.AwaitsDiscard {
@@ -2386,6 +2399,9 @@ func (m *Capacity) SizeVT() (n int) {
 		n += 3
 	}
 	if m.AwaitsDiscard {
+		n += 3
+	}
+	if m.AwaitsDisk {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5661,6 +5677,26 @@ func (m *Capacity) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsDiscard = bool(v != 0)
+		case 463:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsDisk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9065,6 +9101,26 @@ func (m *Capacity) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsDiscard = bool(v != 0)
+		case 463:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsDisk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,6 +58,7 @@ type Command struct {
 	//	*Command_SetMoveOrders
 	//	*Command_ApplyChanges
 	//	*Command_DiscardTrash
+	//	*Command_RecordPeerTrash
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -357,6 +358,15 @@ func (x *Command) GetDiscardTrash() *DiscardTrash {
 	return nil
 }
 
+func (x *Command) GetRecordPeerTrash() *PeerTrash {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RecordPeerTrash); ok {
+			return x.RecordPeerTrash
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -470,6 +480,10 @@ type Command_DiscardTrash struct {
 	DiscardTrash *DiscardTrash `protobuf:"bytes,250,opt,name=discard_trash,json=discardTrash,proto3,oneof"`
 }
 
+type Command_RecordPeerTrash struct {
+	RecordPeerTrash *PeerTrash `protobuf:"bytes,460,opt,name=record_peer_trash,json=recordPeerTrash,proto3,oneof"`
+}
+
 func (*Command_CreateRoot) isCommand_Kind() {}
 
 func (*Command_Execute) isCommand_Kind() {}
@@ -523,6 +537,8 @@ func (*Command_SetMoveOrders) isCommand_Kind() {}
 func (*Command_ApplyChanges) isCommand_Kind() {}
 
 func (*Command_DiscardTrash) isCommand_Kind() {}
+
+func (*Command_RecordPeerTrash) isCommand_Kind() {}
 
 // DropLoanBackups deletes the rows that a lender has kept of each loan, unless it has lent the fragment again.
 type DropLoanBackups struct {
@@ -2188,7 +2204,7 @@ var File_state_proto protoreflect.FileDescriptor
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"\xae\r\n" +
+	"seal.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"\xf0\r\n" +
 	"\aCommand\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x121\n" +
 	"\x14writer_latest_format\x18\xc9\x01 \x01(\rR\x12writerLatestFormat\x125\n" +
@@ -2222,7 +2238,8 @@ const file_state_proto_rawDesc = "" +
 	"\x11drop_loan_backups\x187 \x01(\v2\x17.roamfs.DropLoanBackupsH\x00R\x0fdropLoanBackups\x12?\n" +
 	"\x0fset_move_orders\x18z \x01(\v2\x15.roamfs.SetMoveOrdersH\x00R\rsetMoveOrders\x12;\n" +
 	"\rapply_changes\x18{ \x01(\v2\x14.roamfs.ApplyChangesH\x00R\fapplyChanges\x12<\n" +
-	"\rdiscard_trash\x18\xfa\x01 \x01(\v2\x14.roamfs.DiscardTrashH\x00R\fdiscardTrashB\x06\n" +
+	"\rdiscard_trash\x18\xfa\x01 \x01(\v2\x14.roamfs.DiscardTrashH\x00R\fdiscardTrash\x12@\n" +
+	"\x11record_peer_trash\x18\xcc\x03 \x01(\v2\x11.roamfs.PeerTrashH\x00R\x0frecordPeerTrashB\x06\n" +
 	"\x04kind\"8\n" +
 	"\x0fDropLoanBackups\x12%\n" +
 	"\x05loans\x18\x01 \x03(\v2\x0f.roamfs.PointerR\x05loans\"V\n" +
@@ -2400,22 +2417,23 @@ var file_state_proto_goTypes = []any{
 	(*EntryBatch)(nil),           // 34: roamfs.EntryBatch
 	(*EntryCopy)(nil),            // 35: roamfs.EntryCopy
 	(*DiscardTrash)(nil),         // 36: roamfs.DiscardTrash
-	(*Pointer)(nil),              // 37: roamfs.Pointer
-	(*MoveOrder)(nil),            // 38: roamfs.MoveOrder
-	(*Credentials)(nil),          // 39: roamfs.Credentials
-	(*BatchedChange)(nil),        // 40: roamfs.BatchedChange
-	(*Origin)(nil),               // 41: roamfs.Origin
-	(*FreezeTree)(nil),           // 42: roamfs.FreezeTree
-	(*Reference)(nil),            // 43: roamfs.Reference
-	(*Operation)(nil),            // 44: roamfs.Operation
-	(*Decision)(nil),             // 45: roamfs.Decision
-	(*Slice)(nil),                // 46: roamfs.Slice
-	(*Abandoned)(nil),            // 47: roamfs.Abandoned
-	(Code)(0),                    // 48: roamfs.Code
-	(*Extent)(nil),               // 49: roamfs.Extent
-	(*Speculation)(nil),          // 50: roamfs.Speculation
-	(*Entry)(nil),                // 51: roamfs.Entry
-	(*Deliver)(nil),              // 52: roamfs.Deliver
+	(*PeerTrash)(nil),            // 37: roamfs.PeerTrash
+	(*Pointer)(nil),              // 38: roamfs.Pointer
+	(*MoveOrder)(nil),            // 39: roamfs.MoveOrder
+	(*Credentials)(nil),          // 40: roamfs.Credentials
+	(*BatchedChange)(nil),        // 41: roamfs.BatchedChange
+	(*Origin)(nil),               // 42: roamfs.Origin
+	(*FreezeTree)(nil),           // 43: roamfs.FreezeTree
+	(*Reference)(nil),            // 44: roamfs.Reference
+	(*Operation)(nil),            // 45: roamfs.Operation
+	(*Decision)(nil),             // 46: roamfs.Decision
+	(*Slice)(nil),                // 47: roamfs.Slice
+	(*Abandoned)(nil),            // 48: roamfs.Abandoned
+	(Code)(0),                    // 49: roamfs.Code
+	(*Extent)(nil),               // 50: roamfs.Extent
+	(*Speculation)(nil),          // 51: roamfs.Speculation
+	(*Entry)(nil),                // 52: roamfs.Entry
+	(*Deliver)(nil),              // 53: roamfs.Deliver
 }
 var file_state_proto_depIdxs = []int32{
 	10, // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
@@ -2445,42 +2463,43 @@ var file_state_proto_depIdxs = []int32{
 	2,  // 24: roamfs.Command.set_move_orders:type_name -> roamfs.SetMoveOrders
 	3,  // 25: roamfs.Command.apply_changes:type_name -> roamfs.ApplyChanges
 	36, // 26: roamfs.Command.discard_trash:type_name -> roamfs.DiscardTrash
-	37, // 27: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
-	38, // 28: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
-	39, // 29: roamfs.ApplyChanges.credentials:type_name -> roamfs.Credentials
-	40, // 30: roamfs.ApplyChanges.changes:type_name -> roamfs.BatchedChange
-	41, // 31: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	30, // 32: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	42, // 33: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	39, // 34: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	43, // 35: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	43, // 36: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	43, // 37: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	41, // 38: roamfs.Execute.origin:type_name -> roamfs.Origin
-	44, // 39: roamfs.Execute.operations:type_name -> roamfs.Operation
-	45, // 40: roamfs.Execute.decision:type_name -> roamfs.Decision
-	16, // 41: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	46, // 42: roamfs.SlicePage.slices:type_name -> roamfs.Slice
-	27, // 43: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	13, // 44: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	16, // 45: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	47, // 46: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	48, // 47: roamfs.Outcome.code:type_name -> roamfs.Code
-	18, // 48: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	49, // 49: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	19, // 50: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
-	50, // 51: roamfs.ReleaseCandidate.speculation:type_name -> roamfs.Speculation
-	51, // 52: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
-	52, // 53: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	37, // 54: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	25, // 55: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
-	30, // 56: roamfs.Pin.inode:type_name -> roamfs.Inode
-	30, // 57: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	37, // 27: roamfs.Command.record_peer_trash:type_name -> roamfs.PeerTrash
+	38, // 28: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
+	39, // 29: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
+	40, // 30: roamfs.ApplyChanges.credentials:type_name -> roamfs.Credentials
+	41, // 31: roamfs.ApplyChanges.changes:type_name -> roamfs.BatchedChange
+	42, // 32: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	30, // 33: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	43, // 34: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	40, // 35: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	44, // 36: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	44, // 37: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	44, // 38: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	42, // 39: roamfs.Execute.origin:type_name -> roamfs.Origin
+	45, // 40: roamfs.Execute.operations:type_name -> roamfs.Operation
+	46, // 41: roamfs.Execute.decision:type_name -> roamfs.Decision
+	16, // 42: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	47, // 43: roamfs.SlicePage.slices:type_name -> roamfs.Slice
+	27, // 44: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	13, // 45: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	16, // 46: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	48, // 47: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	49, // 48: roamfs.Outcome.code:type_name -> roamfs.Code
+	18, // 49: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	50, // 50: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	19, // 51: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
+	51, // 52: roamfs.ReleaseCandidate.speculation:type_name -> roamfs.Speculation
+	52, // 53: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
+	53, // 54: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	38, // 55: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	25, // 56: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
+	30, // 57: roamfs.Pin.inode:type_name -> roamfs.Inode
+	30, // 58: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2523,6 +2542,7 @@ func file_state_proto_init() {
 		(*Command_SetMoveOrders)(nil),
 		(*Command_ApplyChanges)(nil),
 		(*Command_DiscardTrash)(nil),
+		(*Command_RecordPeerTrash)(nil),
 	}
 	file_state_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}

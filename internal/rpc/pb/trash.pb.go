@@ -369,6 +369,7 @@ type TrashRequest struct {
 	//	*TrashRequest_ListUsage
 	//	*TrashRequest_ListCandidates
 	//	*TrashRequest_Discard
+	//	*TrashRequest_Announce
 	Kind          isTrashRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -490,6 +491,15 @@ func (x *TrashRequest) GetDiscard() *DiscardTrash {
 	return nil
 }
 
+func (x *TrashRequest) GetAnnounce() *PeerTrash {
+	if x != nil {
+		if x, ok := x.Kind.(*TrashRequest_Announce); ok {
+			return x.Announce
+		}
+	}
+	return nil
+}
+
 type isTrashRequest_Kind interface {
 	isTrashRequest_Kind()
 }
@@ -532,6 +542,11 @@ type TrashRequest_Discard struct {
 	Discard *DiscardTrash `protobuf:"bytes,462,opt,name=discard,proto3,oneof"`
 }
 
+type TrashRequest_Announce struct {
+	// Only the same shard of another site sends this, from format 5 on.
+	Announce *PeerTrash `protobuf:"bytes,463,opt,name=announce,proto3,oneof"`
+}
+
 func (*TrashRequest_ListDirectories) isTrashRequest_Kind() {}
 
 func (*TrashRequest_ListEntries) isTrashRequest_Kind() {}
@@ -548,14 +563,18 @@ func (*TrashRequest_ListCandidates) isTrashRequest_Kind() {}
 
 func (*TrashRequest_Discard) isTrashRequest_Kind() {}
 
+func (*TrashRequest_Announce) isTrashRequest_Kind() {}
+
 // TrashUsage sums the entries with one TrashEntry.uid.
 type TrashUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
-	ExtentBytes   uint64                 `protobuf:"varint,2,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
-	RowBytes      uint64                 `protobuf:"varint,3,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Uid         uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	ExtentBytes uint64                 `protobuf:"varint,2,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
+	RowBytes    uint64                 `protobuf:"varint,3,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	// max_extent_bytes also has the bytes that an entry shared with another name. No discard frees more.
+	MaxExtentBytes uint64 `protobuf:"varint,4,opt,name=max_extent_bytes,json=maxExtentBytes,proto3" json:"max_extent_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TrashUsage) Reset() {
@@ -605,6 +624,13 @@ func (x *TrashUsage) GetExtentBytes() uint64 {
 func (x *TrashUsage) GetRowBytes() uint64 {
 	if x != nil {
 		return x.RowBytes
+	}
+	return 0
+}
+
+func (x *TrashUsage) GetMaxExtentBytes() uint64 {
+	if x != nil {
+		return x.MaxExtentBytes
 	}
 	return 0
 }
@@ -1028,6 +1054,68 @@ func (x *DiscardTrash) GetForgotten() []uint64 {
 	return nil
 }
 
+// PeerTrash tells the other sites whether the removal of site would lose trash. As a command it needs format 5.
+type PeerTrash struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	// last_number is that of the shard's latest entry. With is_empty it orders the announcements.
+	LastNumber    uint64 `protobuf:"varint,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	IsEmpty       bool   `protobuf:"varint,3,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerTrash) Reset() {
+	*x = PeerTrash{}
+	mi := &file_trash_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerTrash) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerTrash) ProtoMessage() {}
+
+func (x *PeerTrash) ProtoReflect() protoreflect.Message {
+	mi := &file_trash_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerTrash.ProtoReflect.Descriptor instead.
+func (*PeerTrash) Descriptor() ([]byte, []int) {
+	return file_trash_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PeerTrash) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *PeerTrash) GetLastNumber() uint64 {
+	if x != nil {
+		return x.LastNumber
+	}
+	return 0
+}
+
+func (x *PeerTrash) GetIsEmpty() bool {
+	if x != nil {
+		return x.IsEmpty
+	}
+	return false
+}
+
 var File_trash_proto protoreflect.FileDescriptor
 
 const file_trash_proto_rawDesc = "" +
@@ -1055,7 +1143,7 @@ const file_trash_proto_rawDesc = "" +
 	"\fis_discarded\x18\xce\x03 \x01(\bR\visDiscarded\"\\\n" +
 	"\fTrashContent\x12%\n" +
 	"\x0einline_content\x18\x01 \x01(\fR\rinlineContent\x12%\n" +
-	"\x06slices\x18\x02 \x03(\v2\r.roamfs.SliceR\x06slices\"\xa2\x03\n" +
+	"\x06slices\x18\x02 \x03(\v2\r.roamfs.SliceR\x06slices\"\xd4\x03\n" +
 	"\fTrashRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12+\n" +
 	"\x10list_directories\x18\x02 \x01(\x06H\x00R\x0flistDirectories\x126\n" +
@@ -1067,13 +1155,15 @@ const file_trash_proto_rawDesc = "" +
 	"\n" +
 	"list_usage\x18\xcc\x03 \x01(\bH\x00R\tlistUsage\x12I\n" +
 	"\x0flist_candidates\x18\xcd\x03 \x01(\v2\x1d.roamfs.ListDiscardCandidatesH\x00R\x0elistCandidates\x121\n" +
-	"\adiscard\x18\xce\x03 \x01(\v2\x14.roamfs.DiscardTrashH\x00R\adiscardB\x06\n" +
-	"\x04kind\"^\n" +
+	"\adiscard\x18\xce\x03 \x01(\v2\x14.roamfs.DiscardTrashH\x00R\adiscard\x120\n" +
+	"\bannounce\x18\xcf\x03 \x01(\v2\x11.roamfs.PeerTrashH\x00R\bannounceB\x06\n" +
+	"\x04kind\"\x88\x01\n" +
 	"\n" +
 	"TrashUsage\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12!\n" +
 	"\fextent_bytes\x18\x02 \x01(\x04R\vextentBytes\x12\x1b\n" +
-	"\trow_bytes\x18\x03 \x01(\x04R\browBytes\"\xb3\x01\n" +
+	"\trow_bytes\x18\x03 \x01(\x04R\browBytes\x12(\n" +
+	"\x10max_extent_bytes\x18\x04 \x01(\x04R\x0emaxExtentBytes\"\xb3\x01\n" +
 	"\x15ListDiscardCandidates\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12*\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x14.roamfs.DiscardClassR\x05class\x12\x14\n" +
@@ -1110,7 +1200,12 @@ const file_trash_proto_rawDesc = "" +
 	"\fDiscardTrash\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12\x19\n" +
 	"\aemptied\x18\xcc\x03 \x03(\x04R\aemptied\x12\x1d\n" +
-	"\tforgotten\x18\xcd\x03 \x03(\x04R\tforgotten*^\n" +
+	"\tforgotten\x18\xcd\x03 \x03(\x04R\tforgotten\"[\n" +
+	"\tPeerTrash\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1f\n" +
+	"\vlast_number\x18\x02 \x01(\x04R\n" +
+	"lastNumber\x12\x19\n" +
+	"\bis_empty\x18\x03 \x01(\bR\aisEmpty*^\n" +
 	"\vTrashReason\x12\x18\n" +
 	"\x14TRASH_REASON_REMOVED\x10\x00\x12\x19\n" +
 	"\x15TRASH_REASON_REPLACED\x10\x01\x12\x1a\n" +
@@ -1133,7 +1228,7 @@ func file_trash_proto_rawDescGZIP() []byte {
 }
 
 var file_trash_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_trash_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_trash_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_trash_proto_goTypes = []any{
 	(TrashReason)(0),              // 0: roamfs.TrashReason
 	(DiscardClass)(0),             // 1: roamfs.DiscardClass
@@ -1146,35 +1241,37 @@ var file_trash_proto_goTypes = []any{
 	(*ListTrash)(nil),             // 8: roamfs.ListTrash
 	(*TrashReply)(nil),            // 9: roamfs.TrashReply
 	(*DiscardTrash)(nil),          // 10: roamfs.DiscardTrash
-	(*TrashKey)(nil),              // 11: roamfs.TrashKey
-	(*ParentLink)(nil),            // 12: roamfs.ParentLink
-	(*Inode)(nil),                 // 13: roamfs.Inode
-	(*Slice)(nil),                 // 14: roamfs.Slice
-	(*Extent)(nil),                // 15: roamfs.Extent
+	(*PeerTrash)(nil),             // 11: roamfs.PeerTrash
+	(*TrashKey)(nil),              // 12: roamfs.TrashKey
+	(*ParentLink)(nil),            // 13: roamfs.ParentLink
+	(*Inode)(nil),                 // 14: roamfs.Inode
+	(*Slice)(nil),                 // 15: roamfs.Slice
+	(*Extent)(nil),                // 16: roamfs.Extent
 }
 var file_trash_proto_depIdxs = []int32{
-	11, // 0: roamfs.TrashEntry.key:type_name -> roamfs.TrashKey
-	12, // 1: roamfs.TrashEntry.link:type_name -> roamfs.ParentLink
+	12, // 0: roamfs.TrashEntry.key:type_name -> roamfs.TrashKey
+	13, // 1: roamfs.TrashEntry.link:type_name -> roamfs.ParentLink
 	0,  // 2: roamfs.TrashEntry.reason:type_name -> roamfs.TrashReason
-	13, // 3: roamfs.TrashEntry.inode:type_name -> roamfs.Inode
-	13, // 4: roamfs.TrashEntry.directory:type_name -> roamfs.Inode
-	14, // 5: roamfs.TrashContent.slices:type_name -> roamfs.Slice
+	14, // 3: roamfs.TrashEntry.inode:type_name -> roamfs.Inode
+	14, // 4: roamfs.TrashEntry.directory:type_name -> roamfs.Inode
+	15, // 5: roamfs.TrashContent.slices:type_name -> roamfs.Slice
 	8,  // 6: roamfs.TrashRequest.list_entries:type_name -> roamfs.ListTrash
 	6,  // 7: roamfs.TrashRequest.list_candidates:type_name -> roamfs.ListDiscardCandidates
 	10, // 8: roamfs.TrashRequest.discard:type_name -> roamfs.DiscardTrash
-	1,  // 9: roamfs.ListDiscardCandidates.class:type_name -> roamfs.DiscardClass
-	15, // 10: roamfs.DiscardCandidate.extents:type_name -> roamfs.Extent
-	12, // 11: roamfs.ListTrash.links:type_name -> roamfs.ParentLink
-	2,  // 12: roamfs.TrashReply.entries:type_name -> roamfs.TrashEntry
-	3,  // 13: roamfs.TrashReply.content:type_name -> roamfs.TrashContent
-	15, // 14: roamfs.TrashReply.extents:type_name -> roamfs.Extent
-	5,  // 15: roamfs.TrashReply.usage:type_name -> roamfs.TrashUsage
-	7,  // 16: roamfs.TrashReply.candidates:type_name -> roamfs.DiscardCandidate
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 9: roamfs.TrashRequest.announce:type_name -> roamfs.PeerTrash
+	1,  // 10: roamfs.ListDiscardCandidates.class:type_name -> roamfs.DiscardClass
+	16, // 11: roamfs.DiscardCandidate.extents:type_name -> roamfs.Extent
+	13, // 12: roamfs.ListTrash.links:type_name -> roamfs.ParentLink
+	2,  // 13: roamfs.TrashReply.entries:type_name -> roamfs.TrashEntry
+	3,  // 14: roamfs.TrashReply.content:type_name -> roamfs.TrashContent
+	16, // 15: roamfs.TrashReply.extents:type_name -> roamfs.Extent
+	5,  // 16: roamfs.TrashReply.usage:type_name -> roamfs.TrashUsage
+	7,  // 17: roamfs.TrashReply.candidates:type_name -> roamfs.DiscardCandidate
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_trash_proto_init() }
@@ -1192,6 +1289,7 @@ func file_trash_proto_init() {
 		(*TrashRequest_ListUsage)(nil),
 		(*TrashRequest_ListCandidates)(nil),
 		(*TrashRequest_Discard)(nil),
+		(*TrashRequest_Announce)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1199,7 +1297,7 @@ func file_trash_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_trash_proto_rawDesc), len(file_trash_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,7 +17,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
-	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 const (
@@ -119,7 +118,7 @@ func (service *Service) restoreReplica(claim *pb.ExtentClaim, fill func(block.Ru
 		if missing, err := service.store.Confirm([]*pb.ExtentClaim{claim}); err != nil || len(missing) == 0 {
 			return nil, err
 		}
-		if !service.HasFreeSpace() || service.isLearnerWithoutHeadroom(claim.Extent) {
+		if service.isLearnerWithoutHeadroom(claim.Extent) || !service.HasFreeSpace() {
 			return nil, extentrpc.ErrNoSpace
 		}
 		if service.isSpaceSweepDue() {
@@ -145,7 +144,7 @@ func (service *Service) restoreReplica(claim *pb.ExtentClaim, fill func(block.Ru
 // isLearnerWithoutHeadroom reports whether this node is the learner of the group of extent, and has only the space for saves left.
 // The site map then cancels the copy, but not before the node's next report, and not while the map group lacks a quorum.
 func (service *Service) isLearnerWithoutHeadroom(extent *pb.Extent) bool {
-	return slices.Contains(service.client.GetReplicas(extent).Learners, service.config.Node) && service.space.isBelowPercent(sitemap.MinCopyHeadroomPercent)
+	return slices.Contains(service.client.GetReplicas(extent).Learners, service.config.Node) && !service.makeCopyHeadroom()
 }
 
 func (service *Service) readFromSiblings(ctx context.Context, extent *pb.Extent, run block.Run) error {
@@ -200,7 +199,7 @@ func (service *Service) repairReplica(ctx context.Context, claim *pb.ExtentClaim
 		err := service.restoreReplica(claim, func(run block.Run) error {
 			// The replicas of a failed disk must not take the space of saves. The site map moves extent groups away instead.
 			if service.store.IsOffline(id) {
-				if service.space.isBelowPercent(sitemap.MinCopyHeadroomPercent) {
+				if !service.makeCopyHeadroom() {
 					return extentrpc.ErrNoSpace
 				}
 				if err := service.readFromSiblings(ctx, extent, run); !isWithoutGoodCopy(err) && !hasCorruptCause(err) {

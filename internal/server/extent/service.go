@@ -50,6 +50,8 @@ type ServiceConfig struct {
 	Auditor Auditor
 	// Trash may be nil.
 	Trash Trash
+	// ReplacementTimeout is how long the copies of the replicas of an offline disk cause no discard of the trash.
+	ReplacementTimeout time.Duration
 	// IsCaughtUp reports whether this node is a voter of the extent group that has kept its disk since it was
 	// founded or since CatchUp.
 	IsCaughtUp func(group uint32) bool

@@ -25,7 +25,7 @@ type spaceManager struct {
 	// pendingBytes counts the admitted writes that have not ended.
 	pendingBytes atomic.Int64
 
-	// measureSpace sets the next six fields.
+	// measureSpace sets the next seven fields.
 
 	// availableBytes is the space for replicas, including evictable bytes.
 	availableBytes atomic.Int64
@@ -37,6 +37,8 @@ type spaceManager struct {
 	spareBytes atomic.Int64
 	// sharesIndexDisk is diskUsage.HasIndex.
 	sharesIndexDisk atomic.Bool
+	// includesRows is pb.Capacity.IncludesRows.
+	includesRows atomic.Bool
 
 	// writeMutex is held for reading by each admitted write. It is locked before evictionMutex.
 	writeMutex    sync.RWMutex
@@ -56,6 +58,8 @@ type diskUsage struct {
 	store.DiskSpace
 	// evictableBytes are the demoted replicas, and with HasIndex the cached blocks.
 	replicaBytes, evictableBytes int64
+	// isLimited states that the configured capacity leaves less space than the file systems.
+	isLimited bool
 }
 
 // getUsage limits Space by the configured capacity.
@@ -65,9 +69,23 @@ func (space *spaceManager) getUsage() (usage diskUsage, err error) {
 	if usage.HasIndex {
 		usage.evictableBytes = space.cache.GetByteCount()
 	}
-	usage.CapacityBytes = min(cmp.Or(space.maxCapacityBytes, usage.CapacityBytes), usage.CapacityBytes)
-	usage.UnusedBytes = min(usage.UnusedBytes, usage.CapacityBytes-usage.replicaBytes-usage.evictableBytes)
-	return usage, err
+	return space.limitUsage(usage), err
+}
+
+// limitUsage applies the configured capacity. Without one, the replicas limit nothing, since some can be on a disk that takes no new ones.
+func (space *spaceManager) limitUsage(usage diskUsage) diskUsage {
+	if space.maxCapacityBytes != 0 {
+		limitBytes := space.maxCapacityBytes - usage.replicaBytes - usage.evictableBytes
+		usage.CapacityBytes, usage.isLimited = min(space.maxCapacityBytes, usage.CapacityBytes), limitBytes < usage.UnusedBytes
+		usage.UnusedBytes = min(usage.UnusedBytes, limitBytes)
+	}
+	return usage
+}
+
+// computeUsableBytes returns the value of usableBytes.
+func (space *spaceManager) computeUsableBytes(usage diskUsage) int64 {
+	usableBytes := usage.replicaBytes + usage.evictableBytes + max(0, usage.UnusedBytes)
+	return min(cmp.Or(space.maxCapacityBytes, usableBytes), usableBytes)
 }
 
 // getCacheLimit returns the most cached blocks and demoted replicas that there is space for.
@@ -226,11 +244,45 @@ func (space *spaceManager) measureSpace() error {
 	}
 	space.sharesIndexDisk.Store(usage.HasIndex)
 	space.availableBytes.Store(availableBytes)
-	space.usableBytes.Store(min(usage.CapacityBytes, usage.replicaBytes+usage.evictableBytes+max(0, usage.UnusedBytes)))
+	space.usableBytes.Store(space.computeUsableBytes(usage))
+	space.includesRows.Store(usage.HasIndex && !usage.isLimited)
 	space.cacheLimitBytes.Store(cacheLimitBytes)
 	space.cacheSpaceBytes.Store(min(cacheLimitBytes, max(0, spareBytes)))
 	space.spareBytes.Store(indexSpace.ReserveBytes + max(0, spareBytes))
 	return nil
+}
+
+// spaceLevel is the space of the data disks, or of the file system of the index and the state database.
+type spaceLevel struct {
+	capacityBytes, availableBytes int64
+	hasExtents, hasRows           bool
+	// isPartOfDataDisks marks that file system if the other level has it too.
+	isPartOfDataDisks bool
+}
+
+// measureDataLevel returns no capacity if no disk is online or statfs fails.
+func (space *spaceManager) measureDataLevel() spaceLevel {
+	usage, err := space.getUsage()
+	if err != nil || usage.FileSystemCount == 0 {
+		return spaceLevel{}
+	}
+	return spaceLevel{
+		capacityBytes: space.computeUsableBytes(usage), availableBytes: usage.UnusedBytes + usage.evictableBytes - space.pendingBytes.Load(),
+		hasExtents: true, hasRows: usage.HasIndex && !usage.isLimited,
+	}
+}
+
+// measureMetadataLevel returns no capacity if measureDataLevel covers that file system alone, or if statfs fails.
+func (space *spaceManager) measureMetadataLevel() spaceLevel {
+	usage, err := space.getUsage()
+	indexSpace, indexErr := space.store.MeasureFileSystem(space.directory)
+	if err != nil || indexErr != nil || usage.HasIndex && usage.FileSystemCount == 1 && !usage.isLimited {
+		return spaceLevel{}
+	}
+	return spaceLevel{
+		capacityBytes: indexSpace.CapacityBytes, availableBytes: indexSpace.UnusedBytes + space.cache.GetByteCount() - space.store.GetState().DemotedBytes,
+		hasRows: true, isPartOfDataDisks: usage.HasIndex,
+	}
 }
 
 // MeasureSpace updates HasFreeSpace and GetSpareBytes, which otherwise happens once per Intervals.Maintenance.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
@@ -70,4 +71,12 @@ func TestWarmSetReportsEviction(t *testing.T) {
 	site.shards.degradedNode.Store(0)
 	requireError(t, site.getService(site.getCacheNode(remote).number).cache.Trim(0), nil)
 	requireError(t, set.Verify(t.Context(), keepError), extentclient.ErrCacheTooSmall)
+}
+
+func TestAddedDiskGivesItsWholeSpace(t *testing.T) {
+	const oldBytes, addedBytes = 200, 291
+	space := new(spaceManager)
+	usage := space.limitUsage(diskUsage{DiskSpace: store.DiskSpace{Space: store.Space{CapacityBytes: addedBytes, UnusedBytes: addedBytes}}, replicaBytes: oldBytes})
+	requireEqual(t, "UnusedBytes", usage.UnusedBytes, addedBytes)
+	requireEqual(t, "the capacity", space.computeUsableBytes(usage), oldBytes+addedBytes)
 }

@@ -20,6 +20,8 @@ type Status struct {
 	ReplicaBytes, ReplicaCount int64
 	// CacheBytes is the size of the cached blocks and the demoted replicas.
 	CacheBytes int64
+	// These are the fields of pb.Capacity.
+	IncludesRows, AwaitsDiscard, AwaitsDisk bool
 
 	// RebuiltBytes were copied for the extent groups that are still incomplete, at a mean rate of RebuildBytesPerSecond.
 	RebuiltBytes, RebuildBytesPerSecond int64
@@ -75,6 +77,8 @@ func (service *Service) GetStatus() Status {
 
 		RebuiltBytes: rebuiltBytes, RebuildBytesPerSecond: rebuildBytesPerSecond,
 		IncompleteSearchCount: counters.incompleteSearchCount.Load(),
+
+		IncludesRows: service.space.includesRows.Load(), AwaitsDiscard: service.AwaitsDiscard(), AwaitsDisk: service.awaitsDisk(),
 	}
 }
 

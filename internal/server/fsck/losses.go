@@ -27,6 +27,7 @@ const (
 	labelOwned      reportLabel = "owned by the site"
 	labelStored     reportLabel = "has bytes only at the site"
 	labelUnfinished reportLabel = "in a handoff or transaction"
+	labelInTrash    reportLabel = "in the trash of the site"
 )
 
 // lossSet has what the removal of some sites would lose. The mutex of the audit that adds to it guards it.
@@ -67,7 +68,8 @@ func ListLosses(ctx context.Context, client *admin.Client, sites []admin.SiteSta
 		_, writeErr := fmt.Fprintf(output, "and %d more\n", losses.omittedCount)
 		err = errors.Join(err, writeErr)
 	}
-	return len(recovery.isReported) + losses.omittedCount, err
+	unlistedCount, trashErr := recovery.reportTrashLosses(ctx, sites)
+	return len(recovery.isReported) + losses.omittedCount + unlistedCount, errors.Join(err, trashErr)
 }
 
 // scanForLosses repeats the audit until its runs have together verified every name. What a handoff or a transaction

@@ -3,6 +3,7 @@ package fsck
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -17,7 +18,10 @@ func readTrash(view state.View, after uint64) *pb.FsckPage {
 	entries, page, byteCount := view.ListTrashEntries(after, trashPageLength), new(pb.FsckPage), 0
 	for _, entry := range entries {
 		content := view.GetTrashContent(entry.Key.Number)
-		record := &pb.FsckTrashEntry{Number: entry.Key.Number, File: entry.Inode.Id, Extents: fragment.ListReplicatedExtents(content.Slices)}
+		record := &pb.FsckTrashEntry{
+			Number: entry.Key.Number, File: entry.Inode.Id, Extents: fragment.ListReplicatedExtents(content.Slices),
+			Link: entry.Link, ExpiryTimeNs: entry.ExpiryTimeNs, IsDiscarded: entry.IsDiscarded,
+		}
 		isUnindexed := func(extent *pb.Extent) bool { return extent.Site == entry.Key.Site && !view.IsInTrash(extent) }
 		if len(content.InlineContent) != int(entry.Inode.InlineLength) {
 			record.Damage = fmt.Sprintf("its inline length is %d, and its inline content has %d bytes", entry.Inode.InlineLength, len(content.InlineContent))
@@ -27,6 +31,11 @@ func readTrash(view state.View, after uint64) *pb.FsckPage {
 		page.Trash = append(page.Trash, record)
 		if byteCount += record.SizeVT(); byteCount >= maxPageBytes {
 			break
+		}
+	}
+	for _, site := range fragment.ListSites(math.MaxUint32) {
+		if view.HasPeerTrash(site) {
+			page.TrashSites |= 1 << site
 		}
 	}
 	page.HasMore = len(page.Trash) < len(entries) || len(entries) == trashPageLength

@@ -296,6 +296,15 @@ func (host *Host) ScanState(group uint32, onSnapshot func(), prefix []byte, isSe
 // StartFlush starts to write the database's memory table, after which compactions can free deleted rows.
 func (host *Host) StartFlush() { host.store.StartFlush() }
 
+// ReclaimSpace is pebblestore.Store.ReclaimSpace. It does nothing after Close.
+func (host *Host) ReclaimSpace(ctx context.Context) error {
+	if !host.startTask() {
+		return nil
+	}
+	defer host.tasks.Done()
+	return host.store.ReclaimSpace(ctx)
+}
+
 // coreNetwork implements core.Network.
 type coreNetwork struct{ host *Host }
 

@@ -49,6 +49,11 @@ type auditItem struct {
 // auditClaims is an extent.Auditor. The verdict stays UNKNOWN if the owner of the claim's file gave
 // no answer, so that one unreachable site does not stop the collection of other sites' files.
 func (auditor *auditor) auditClaims(ctx context.Context, claims []*pb.ExtentClaim) ([]pb.ExtentVerdict, error) {
+	return auditor.collectVerdicts(ctx, claims, false)
+}
+
+// collectVerdicts is auditClaims with AuditExtents.ignores_trash.
+func (auditor *auditor) collectVerdicts(ctx context.Context, claims []*pb.ExtentClaim, ignoresTrash bool) ([]pb.ExtentVerdict, error) {
 	verdicts := make([]pb.ExtentVerdict, len(claims))
 	itemsByShard := map[uint32][]auditItem{}
 	for index, claim := range claims {
@@ -58,7 +63,7 @@ func (auditor *auditor) auditClaims(ctx context.Context, claims []*pb.ExtentClai
 	var group sync.WaitGroup
 	for _, items := range itemsByShard {
 		slices.SortFunc(items, func(left, right auditItem) int { return cmp.Compare(left.claim.File, right.claim.File) })
-		group.Go(func() { auditor.auditItems(ctx, items) })
+		group.Go(func() { auditor.auditItems(ctx, items, ignoresTrash) })
 	}
 	group.Wait()
 	return verdicts, ctx.Err()
@@ -66,12 +71,12 @@ func (auditor *auditor) auditClaims(ctx context.Context, claims []*pb.ExtentClai
 
 // auditItems asks the owner of the first item's file about all items. It divides those that this
 // owner does not know into two concurrent halves, so N deleted files cost log N round trips.
-func (auditor *auditor) auditItems(ctx context.Context, items []auditItem) {
+func (auditor *auditor) auditItems(ctx context.Context, items []auditItem, ignoresTrash bool) {
 	if len(items) == 0 {
 		return
 	}
 	routingFile := items[0].claim.File
-	reply, err := auditor.requestVerdicts(ctx, items)
+	reply, err := auditor.requestVerdicts(ctx, items, ignoresTrash)
 	if err != nil {
 		return // A leader always answers, so the shard has none and the other items would wait in vain too.
 	}
@@ -88,17 +93,17 @@ func (auditor *auditor) auditItems(ctx context.Context, items []auditItem) {
 		}
 	}
 	var group sync.WaitGroup
-	group.Go(func() { auditor.auditItems(ctx, remaining[:len(remaining)/2]) })
-	auditor.auditItems(ctx, remaining[len(remaining)/2:])
+	group.Go(func() { auditor.auditItems(ctx, remaining[:len(remaining)/2], ignoresTrash) })
+	auditor.auditItems(ctx, remaining[len(remaining)/2:], ignoresTrash)
 	group.Wait()
 }
 
-func (auditor *auditor) requestVerdicts(ctx context.Context, items []auditItem) (*pb.Reply, error) {
+func (auditor *auditor) requestVerdicts(ctx context.Context, items []auditItem, ignoresTrash bool) (*pb.Reply, error) {
 	if err := auditor.slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer auditor.slots.Release(1)
-	file, audit := items[0].claim.File, &pb.AuditExtents{Site: auditor.from.Site}
+	file, audit := items[0].claim.File, &pb.AuditExtents{Site: auditor.from.Site, IgnoresTrash: ignoresTrash}
 	for _, item := range items {
 		audit.Claims = append(audit.Claims, item.claim)
 	}

@@ -33,11 +33,9 @@ func (node *Node) checkVoterSpace(ctx context.Context, claims []*pb.ExtentClaim,
 			claimsByVoter[voter] = append(claimsByVoter[voter], claim)
 		}
 	}
+	capacities := sitemap.CountTrashAsAvailable(siteMap, node.getNodeCapacity)
 	for voter, claims := range claimsByVoter {
-		capacity := node.space.getCapacity(voter)
-		if voter == node.number {
-			capacity = node.getCapacity()
-		}
+		capacity := capacities[voter]
 		if capacity == nil || capacity.AvailableBytes >= byteCount {
 			continue
 		}

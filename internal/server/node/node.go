@@ -271,7 +271,8 @@ func (node *Node) openExtents(config *Config) (err error) {
 		Site: node.site, Node: node.number, ShardCount: config.Cluster.ShardCount,
 		Sites: func() []uint32 { return node.getConfig().GetSiteNumbers() }, IsSiteRemoved: node.isSiteRemoved,
 		Shards: extentclient.NewShardMap(node.watcher, node.announcer.updateAll),
-		LAN:    node.lan, Gateway: node.gateway, Auditor: node.auditor.auditClaims, Trash: siteTrash{node}, IsCaughtUp: node.learners.isCaughtUp,
+		LAN:    node.lan, Gateway: node.gateway, Auditor: node.auditor.auditClaims, IsCaughtUp: node.learners.isCaughtUp,
+		Trash: &siteTrash{node: node}, ReplacementTimeout: config.Cluster.GetReplacementTimeout(),
 		Rebuild: extent.RebuildConfig{
 			CountMissingReplicas: node.learners.countMissingReplicas, IsNodeInactive: node.learners.isNodeInactive, GetRequestCount: node.router.requestCount.Load,
 			HasThreeRacks: func() bool { return sitemap.HasThreeRacks(node.watcher.GetMap()) },

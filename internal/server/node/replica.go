@@ -57,8 +57,8 @@ type shardReplica struct {
 	// endedTerms sums the counters of earlier leaders. status is that of publishStatus, or nil; any goroutine may read it.
 	endedTerms shard.Status
 	status     atomic.Pointer[shard.Status]
-	// trashBytes is the latest value of shard.Config.ReportTrashBytes, or 0 unless the replica leads.
-	trashBytes atomic.Uint64
+	// trashBytes and trashRowBytes are the latest values of shard.Config.ReportTrashBytes, or 0 unless the replica leads.
+	trashBytes, trashRowBytes atomic.Uint64
 	// usage lacks the rows from before the last Reload until runUsageCounts has cleared needsCount and added them.
 	usage      state.Usage
 	needsCount atomic.Bool
@@ -216,7 +216,8 @@ func (replica *shardReplica) restartLeader() {
 			Site: replica.node.site, Shard: replica.number, ShardCount: config.ShardCount, Sites: config.GetSiteNumbers(), RemovedSites: config.GetRemovedSiteMask(),
 			Term: term, Seed: rand.Uint64(), Logger: replica.logger, MovesOnAccess: config.Placement == cluster.PlacementOnAccess,
 			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence, GetSendRate: replica.node.gateway.GetSendRate,
-			GetTrashRetention: replica.node.getTrashRetention, ReportTrashBytes: replica.trashBytes.Store,
+			GetTrashRetention: replica.node.getTrashRetention, ReportTrashBytes: replica.recordTrashBytes,
+			AwaitsDiscard:          func() bool { return replica.node.awaitsDiscard(replica.number) },
 			GetStarvationAllowance: replica.node.endpoint.GetStarvationAllowance, DirectTotals: &replica.usage.Direct,
 			CacheBudget: &replica.node.cacheBudget, LeaseEnds: replica.leaseEnds, ReportRollback: replica.node.admission.recordLastingObjection,
 			Formats: &replica.node.formats, FencedMounts: replica.node.router.fenced, Paging: replica.node.paging, LoggedOutages: replica.outages,
@@ -252,7 +253,7 @@ func (replica *shardReplica) stopLeader() {
 	if leader := replica.leader; leader != nil {
 		replica.isLeader.Store(false)
 		replica.renewer.Store(nil)
-		replica.trashBytes.Store(0)
+		replica.recordTrashBytes(0, 0)
 		replica.leader = nil
 		replica.recordEndedTerm(leader)
 		leader.Stop()

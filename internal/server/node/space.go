@@ -25,8 +25,8 @@ type spaceMonitor struct {
 	reports sync.Map
 
 	// Only the maintenance goroutine uses these.
-	wasFull   bool
-	flushedAt clock.Instant
+	wasFull, awaitedDiscard bool
+	flushedAt               clock.Instant
 	// fastFlushEnd outlasts the full state, because the deletions that ended it may still be arriving.
 	fastFlushEnd clock.Instant
 }
@@ -50,17 +50,20 @@ func (monitor *spaceMonitor) getCapacity(node uint32) *pb.Capacity {
 
 // getMoveCapacity implements shard.Environment.GetMoveCapacity.
 func (node *Node) getMoveCapacity() uint64 {
-	return computeMoveCapacity(node.watcher.GetMap(), func(number uint32) *pb.Capacity {
-		if number == node.number {
-			return node.getCapacity()
-		}
-		return node.space.getCapacity(number)
-	})
+	return computeMoveCapacity(node.watcher.GetMap(), node.getNodeCapacity)
+}
+
+// getNodeCapacity returns nil for a silent node.
+func (node *Node) getNodeCapacity(number uint32) *pb.Capacity {
+	if number == node.number {
+		return node.getCapacity()
+	}
+	return node.space.getCapacity(number)
 }
 
 // computeMoveCapacity returns the file data that the site of siteMap takes until one node has only its headroom left.
 // Each active node receives its share of the extent groups, with the learners promoted. getCapacity returns nil for a silent node.
-// The trash counts as free, because the nodes discard it for the extents of a move.
+// One without an online disk limits nothing either. The trash counts as free, because the nodes discard it for the extents of a move.
 func computeMoveCapacity(siteMap *pb.SiteMap, getCapacity func(node uint32) *pb.Capacity) uint64 {
 	groupCount, replicaCounts := 0, map[uint32]int{}
 	for _, set := range sitemap.ListExtentSets(siteMap) {
@@ -69,23 +72,31 @@ func computeMoveCapacity(siteMap *pb.SiteMap, getCapacity func(node uint32) *pb.
 			replicaCounts[voter]++
 		}
 	}
-	leastBytes, trashBytes := float64(fragment.MaxFileSize), 0.0
+	leastBytes, capacities := float64(fragment.MaxFileSize), sitemap.CountTrashAsAvailable(siteMap, getCapacity)
 	for _, member := range siteMap.Nodes {
-		capacity, replicaCount := getCapacity(member.Number), replicaCounts[member.Number]
-		if trashBytes += float64(capacity.GetTrashBytes()); member.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE && capacity != nil && replicaCount > 0 {
+		capacity, replicaCount := capacities[member.Number], replicaCounts[member.Number]
+		if member.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE && capacity.GetTotalBytes() > 0 && replicaCount > 0 {
 			headroomBytes := capacity.TotalBytes / 100 * fragment.MoveHeadroomPercent
 			leastBytes = min(leastBytes, (float64(capacity.AvailableBytes)-float64(headroomBytes))*float64(groupCount)/float64(replicaCount))
 		}
 	}
-	return uint64(max(0, leastBytes+trashBytes))
+	return uint64(max(0, leastBytes))
 }
 
 // hasFreeSpace reports whether no voter of shard is full, or a majority is known to have space. A full voter
 // then uses up its reserve and exits, which the shard survives.
-func (node *Node) hasFreeSpace(shard uint32) bool {
+func (node *Node) hasFreeSpace(shard uint32) bool { return node.hasSpaceAtVoters(shard, false) }
+
+// awaitsDiscard implements shard.Config.AwaitsDiscard.
+func (node *Node) awaitsDiscard(shard uint32) bool { return node.hasSpaceAtVoters(shard, true) }
+
+// hasSpaceAtVoters is hasFreeSpace. With countsTrash, a node that awaits a discard has space.
+func (node *Node) hasSpaceAtVoters(shard uint32, countsTrash bool) bool {
 	voters, fullCount, availableCount := node.watcher.GetMap().Shards[shard].Voters, 0, 0
 	for _, number := range voters {
 		switch capacity := node.space.getCapacity(number); {
+		case countsTrash && (number == node.number && node.extents.AwaitsDiscard() || capacity.GetAwaitsDiscard()):
+			availableCount++
 		case number == node.number && !node.extents.HasFreeSpace(), number != node.number && sitemap.IsCapacityUsedUp(capacity):
 			fullCount++
 		case number == node.number || capacity != nil:
@@ -101,6 +112,10 @@ func (node *Node) checkSpace() {
 		node.logger.Error("cannot measure the free space", "error", err)
 	}
 	monitor, isFull := &node.space, !node.extents.HasFreeSpace()
+	if awaitsDiscard := node.extents.AwaitsDiscard(); awaitsDiscard != monitor.awaitedDiscard {
+		monitor.awaitedDiscard = awaitsDiscard
+		node.announcer.updateAll()
+	}
 	if isFull != monitor.wasFull {
 		monitor.wasFull = isFull
 		node.announcer.updateAll()

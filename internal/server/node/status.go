@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/shard"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft"
@@ -49,7 +50,8 @@ func (node *Node) getCapacity() *pb.Capacity {
 	status := node.extents.GetStatus()
 	capacity := &pb.Capacity{TotalBytes: uint64(status.CapacityBytes), AvailableBytes: uint64(max(0, status.AvailableBytes))}
 	capacity.FragmentCount, capacity.FragmentBytes = node.sumUsage()
-	capacity.TrashBytes = node.sumTrashBytes()
+	capacity.TrashBytes, capacity.TrashRowBytes = node.sumTrashBytes()
+	capacity.IncludesRows, capacity.AwaitsDiscard, capacity.AwaitsDisk = status.IncludesRows, status.AwaitsDiscard, status.AwaitsDisk
 	return capacity
 }
 
@@ -62,13 +64,22 @@ func (node *Node) getSiteCapacity() *pb.Capacity {
 		capacity := peers[member.Number].update.GetCapacity()
 		if capacity.GetTotalBytes() > 0 && member.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
 			totalBytes[member.Number], availableBytes[member.Number] = capacity.GetTotalBytes(), capacity.GetAvailableBytes()
-			total.TrashBytes += capacity.GetTrashBytes()
 			total.FragmentCount += capacity.GetFragmentCount()
 			total.FragmentBytes += capacity.GetFragmentBytes() / replicaCount
 		}
 	}
 	total.TotalBytes = sitemap.ComputeDataBytes(siteMap, totalBytes)
 	total.AvailableBytes = sitemap.ComputeDataBytes(siteMap, availableBytes)
+	freed := sitemap.CountTrashAsAvailable(siteMap, func(number uint32) *pb.Capacity {
+		if clock.Now().Sub(peers[number].heardAt) >= capacityReportDuration { // Other nodes lead its shards by now.
+			return nil
+		}
+		return peers[number].update.GetCapacity()
+	})
+	for number, byteCount := range availableBytes {
+		availableBytes[number] = max(byteCount, freed[number].GetAvailableBytes())
+	}
+	total.TrashBytes = sitemap.ComputeDataBytes(siteMap, availableBytes) - total.AvailableBytes
 	total.FragmentCount /= max(1, replicaCount)
 	return total
 }

@@ -1,16 +1,17 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"math"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/base/format"
+	"github.com/guhl-pictures/roamfs/internal/base/kv"
+	"github.com/guhl-pictures/roamfs/internal/protocol/discard"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent"
 )
 
 // trashRequestTimeout outlasts an election. A shard that takes longer keeps its trash until the next discard.
@@ -18,21 +19,30 @@ const trashRequestTimeout = 2 * time.Second
 
 func (node *Node) getTrashRetention() time.Duration { return node.getConfig().TrashRetention.Duration }
 
-func (node *Node) sumTrashBytes() (byteCount uint64) {
+// selectorLifetimeFactor times the duration of its first selection is how long a discard.Selector is used. So a node spends a bounded
+// share of its time on the entries that are of no use to it.
+const selectorLifetimeFactor = 20
+
+func (replica *shardReplica) recordTrashBytes(extentBytes, rowBytes uint64) {
+	replica.trashBytes.Store(extentBytes)
+	replica.trashRowBytes.Store(rowBytes)
+}
+
+func (node *Node) sumTrashBytes() (extentBytes, rowBytes uint64) {
 	for shard := range node.replicas {
 		if replica := node.replicas[shard].Load(); replica != nil {
-			byteCount += replica.trashBytes.Load()
+			extentBytes, rowBytes = extentBytes+replica.trashBytes.Load(), rowBytes+replica.trashRowBytes.Load()
 		}
 	}
-	return byteCount
+	return extentBytes, rowBytes
 }
 
 // callTrash sends the request of each shard, unless that is nil. The reply of a shard that fails is nil.
-func (node *Node) callTrash(ctx context.Context, newRequest func(shard int) *pb.TrashRequest) []*pb.TrashReply {
-	replies := make([]*pb.TrashReply, len(node.replicas))
+func (node *Node) callTrash(ctx context.Context, requests []*pb.TrashRequest) []*pb.TrashReply {
+	replies := make([]*pb.TrashReply, len(requests))
 	var calls sync.WaitGroup
-	for shard := range replies {
-		if request := newRequest(shard); request != nil {
+	for shard, request := range requests {
+		if request != nil {
 			request.Site = node.site
 			calls.Go(func() {
 				message := &pb.Message{Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Trash{Trash: request}}
@@ -46,65 +56,113 @@ func (node *Node) callTrash(ctx context.Context, newRequest func(shard int) *pb.
 }
 
 // siteTrash implements extent.Trash.
-type siteTrash struct{ node *Node }
+type siteTrash struct {
+	node              *Node
+	selector          *discard.Selector
+	selectorExpiresAt clock.Instant
+	// reclaimedRowBytes has the state.View.GetDiscardedRowBytes of each shard at the start of the last ReclaimRows.
+	reclaimedRowBytes map[uint32]uint64
+}
+
+// discardingNode implements discard.Node.
+type discardingNode struct {
+	ctx     context.Context
+	node    *Node
+	inspect func([]*pb.Extent) []discard.ExtentState
+}
+
+func (view discardingNode) CallShards(requests []*pb.TrashRequest) []*pb.TrashReply {
+	return view.node.callTrash(view.ctx, requests)
+}
+
+func (view discardingNode) HasReplica(shard uint32) bool {
+	return view.node.replicas[shard].Load() != nil
+}
+
+func (view discardingNode) InspectExtents(extents []*pb.Extent) []discard.ExtentState {
+	return view.inspect(extents)
+}
 
 // MayHaveEntries also covers the entries from before the trash was turned off.
-func (trash siteTrash) MayHaveEntries() bool {
-	hasEntries := trash.node.getTrashRetention() != 0 || trash.node.sumTrashBytes() > 0
+func (trash *siteTrash) MayHaveEntries() bool {
+	extentBytes, rowBytes := trash.node.sumTrashBytes()
+	hasEntries := trash.node.getTrashRetention() != 0 || extentBytes+rowBytes > 0
 	for _, report := range trash.node.space.reports.Range {
-		hasEntries = hasEntries || report.(capacityReport).capacity.GetTrashBytes() > 0
+		capacity := report.(capacityReport).capacity
+		hasEntries = hasEntries || capacity.GetTrashBytes()+capacity.GetTrashRowBytes() > 0
 	}
 	return hasEntries
 }
 
-func (trash siteTrash) SelectOldest(ctx context.Context, byteCount uint64) extent.TrashSelection {
-	return selectOldestTrash(trash.node.callTrash(ctx, func(int) *pb.TrashRequest {
-		return &pb.TrashRequest{Kind: &pb.TrashRequest_ListOldest{ListOldest: byteCount}}
-	}), byteCount)
+func (trash *siteTrash) AuditWithoutTrash(ctx context.Context, claims []*pb.ExtentClaim) []pb.ExtentVerdict {
+	verdicts, _ := trash.node.auditor.collectVerdicts(ctx, claims, true) // A verdict without an answer is UNKNOWN.
+	return verdicts
 }
 
-func (trash siteTrash) Discard(ctx context.Context, selection extent.TrashSelection) (claims []*pb.ExtentClaim) {
-	for _, reply := range trash.node.callTrash(ctx, func(shard int) *pb.TrashRequest {
-		if selection.LastNumbers[shard] == 0 {
-			return nil
+func (trash *siteTrash) Select(ctx context.Context, demand discard.Demand, inspect func([]*pb.Extent) []discard.ExtentState) discard.Selection {
+	if trash.node.formats.GetActive() < format.Version5 {
+		return trash.node.selectLegacyTrash(ctx, demand)
+	}
+	view := discardingNode{ctx, trash.node, inspect}
+	if clock.Now() < trash.selectorExpiresAt {
+		if selection := trash.selector.Select(view, demand); len(selection.Entries) > 0 {
+			return selection
 		}
-		return &pb.TrashRequest{Kind: &pb.TrashRequest_DiscardThrough{DiscardThrough: selection.LastNumbers[shard]}}
-	}) {
+	}
+	startTime := clock.Now()
+	trash.selector = discard.NewSelector(uint32(len(trash.node.replicas)))
+	selection := trash.selector.Select(view, demand)
+	// The time that a silent shard or site has cost is no reason to keep it.
+	if duration := clock.Now().Sub(startTime); !selection.IsIncomplete {
+		trash.selectorExpiresAt = clock.Now().Add(selectorLifetimeFactor * duration)
+	}
+	return selection
+}
+
+func (trash *siteTrash) Discard(ctx context.Context, entries []discard.Entry) (claims []*pb.ExtentClaim) {
+	buildRequests, extents := discard.BuildRequests, map[fragment.ExtentID]*pb.Extent{}
+	if trash.node.formats.GetActive() < format.Version5 {
+		buildRequests = buildLegacyRequests
+	}
+	for _, reply := range trash.node.callTrash(ctx, buildRequests(entries, uint32(len(trash.node.replicas)))) {
 		for _, discarded := range reply.GetExtents() {
-			claims = append(claims, &pb.ExtentClaim{Extent: discarded, File: discarded.ClaimFile})
+			extents[fragment.GetExtentID(discarded)] = discarded
 		}
+	}
+	for _, entry := range entries { // A reply lacks these if it was repeated, or if another node was first.
+		for _, selected := range entry.Extents {
+			extents[fragment.GetExtentID(selected)] = selected
+		}
+	}
+	for _, extent := range extents {
+		claims = append(claims, &pb.ExtentClaim{Extent: extent, File: extent.ClaimFile})
 	}
 	return claims
 }
 
-// selectOldestTrash merges the oldest entries of all shards until they have byteCount bytes. It stops at the end of a list
-// that has more, because the rest of that list may be older than the next entry of another.
-func selectOldestTrash(oldest []*pb.TrashReply, byteCount uint64) (selection extent.TrashSelection) {
-	type candidate struct {
-		*pb.TrashEntry
-		shard int
-		// timeNs never decreases within a shard, whose entries are discarded in the order of their numbers.
-		timeNs int64
-		isLast bool
-	}
-	var candidates []candidate
-	for shard, reply := range oldest {
-		timeNs := int64(math.MinInt64)
-		for index, entry := range reply.GetEntries() {
-			timeNs = max(timeNs, entry.TimeNs)
-			candidates = append(candidates, candidate{entry, shard, timeNs, reply.HasMore && index == len(reply.Entries)-1})
+// readDiscardedRowBytes returns the state.View.GetDiscardedRowBytes of each replica of the node.
+func (trash *siteTrash) readDiscardedRowBytes() map[uint32]uint64 {
+	byteCounts := map[uint32]uint64{}
+	for shard := range uint32(len(trash.node.replicas)) {
+		if trash.node.replicas[shard].Load() != nil {
+			trash.node.host.ViewState(shard, func(rows kv.Reader) { byteCounts[shard] = state.NewView(rows).GetDiscardedRowBytes() })
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.timeNs, b.timeNs) })
-	selection.LastNumbers = make([]uint64, len(oldest))
-	for _, next := range candidates {
-		if selection.IsHeld = next.isLast && oldest[next.shard].IsLastHeld; selection.IsHeld {
-			break
-		}
-		selection.LastNumbers[next.shard] = next.Key.Number
-		if selection.ByteCount += fragment.GetTrashEntryBytes(next.TrashEntry); selection.ByteCount >= byteCount || next.isLast {
-			break
-		}
+	return byteCounts
+}
+
+func (trash *siteTrash) GetUnreclaimedRowBytes() (byteCount int64) {
+	for shard, discardedBytes := range trash.readDiscardedRowBytes() {
+		byteCount += max(0, int64(discardedBytes-trash.reclaimedRowBytes[shard]))
 	}
-	return selection
+	return byteCount
+}
+
+func (trash *siteTrash) ReclaimRows(ctx context.Context) error {
+	discardedBytes := trash.readDiscardedRowBytes()
+	if err := trash.node.host.ReclaimSpace(ctx); err != nil {
+		return err
+	}
+	trash.reclaimedRowBytes = discardedBytes
+	return nil
 }

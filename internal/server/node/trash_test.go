@@ -27,7 +27,11 @@ func TestOldestTrashIsSelectedAcrossShards(t *testing.T) {
 		"held by an orphan":       {listEntries(true, true, 1, 3), []uint64{1, 1, 0}, true},
 	} {
 		selection := selectOldestTrash([]*pb.TrashReply{test.first, listEntries(false, false, 2, 4, 6), nil}, 4*entryBytes)
-		if !slices.Equal(selection.LastNumbers, test.expected) || selection.IsHeld != test.isHeld {
+		lastNumbers := make([]uint64, len(test.expected))
+		for shard, request := range buildLegacyRequests(selection.ListDueEntries(4*entryBytes), uint32(len(test.expected))) {
+			lastNumbers[shard] = request.GetDiscardThrough()
+		}
+		if !slices.Equal(lastNumbers, test.expected) || selection.Entries[len(selection.Entries)-1].IsHeld != test.isHeld {
 			t.Errorf("%s: the selection is %+v, expected the numbers %v and IsHeld %t", name, selection, test.expected, test.isHeld)
 		}
 	}

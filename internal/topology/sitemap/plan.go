@@ -55,7 +55,7 @@ func Plan(current *pb.SiteMap, reports map[uint32]NodeReport, replacementTimeout
 	updateNodes(next, reports, replacementTimeout)
 	updateCapacities(next, reports)
 	newPlanner(next, reports, false).planRaftGroups()
-	newPlanner(next, reports, true).planExtentSets(replacementTimeout)
+	newPlanner(next, countTrashInReports(next, reports), true).planExtentSets(replacementTimeout)
 	if inactiveCount := CountInactiveExtentVoters(next); inactiveCount == 0 || inactiveCount > next.RebuildReplicaCount {
 		next.RebuildReplicaCount = inactiveCount
 	}

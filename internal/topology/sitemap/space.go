@@ -108,7 +108,7 @@ type BlockedRepair struct {
 
 // ListBlockedRepairs returns the repairs that Plan does not start, given the same arguments, because no node has space.
 func ListBlockedRepairs(siteMap *pb.SiteMap, reports map[uint32]NodeReport) (repairs []BlockedRepair) {
-	plan := newPlanner(siteMap, reports, true)
+	plan := newPlanner(siteMap, countTrashInReports(siteMap, reports), true)
 	plan.sets = getExtentSets(siteMap)
 	plan.countReplicas()
 	for _, set := range plan.sets {

@@ -18,7 +18,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -69,7 +68,9 @@ type Store struct {
 	generation atomic.Uint64
 	// isFlushing states that a flush of StartFlush is in progress.
 	isFlushing atomic.Bool
-	tasks      sync.WaitGroup
+	// isReclaiming states that ReclaimSpace is in progress.
+	isReclaiming atomic.Bool
+	tasks        sync.WaitGroup
 }
 
 // Open opens or creates the database in directory, and locks it against other processes.
@@ -83,6 +84,7 @@ func openDatabase(directory string, options *pebble.Options, logger *slog.Logger
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { store.recordDamage(diskio.DescribeCorruption(info)) },
 	}
+	options.Experimental.ValueSeparationPolicy = store.wrapSeparationPolicy(options.Experimental.ValueSeparationPolicy)
 	var err error
 	if store.database, err = diskio.OpenDatabase(directory, store.options, "state database", logger); err != nil {
 		return nil, fmt.Errorf("open state database %q: %w", directory, err)
@@ -112,7 +114,7 @@ func buildOptions(files vfs.FS) *pebble.Options {
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled: true, MinimumSize: minSeparatedValueSize, MaxBlobReferenceDepth: 10,
-			RewriteMinimumAge: 5 * time.Minute, TargetGarbageRatio: 0.2,
+			RewriteMinimumAge: minBlobRewriteAge, TargetGarbageRatio: 0.2,
 		}
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
