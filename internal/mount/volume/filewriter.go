@@ -317,11 +317,12 @@ func (writer *fileWriter) discardBuffer(cause error) {
 		}
 	}
 	for handle := range writer.unsavedHandles {
-		if cause != nil {
-			writer.volume.unreportedLosses.Store(handle, fmt.Errorf("writes to %q were discarded: %w", writer.formatPath(), cause))
+		if cause == nil {
+			break
 		}
+		writer.volume.unreportedLosses.Store(handle, fmt.Errorf("writes to %q were discarded: %w", writer.formatPath(), cause))
 		handle.failure.Store(&cause)
-		if cause != nil && handle.hasRefusedClose.Load() {
+		if handle.hasRefusedClose.Load() {
 			writer.volume.lostWrites.recordLoss(writer.state.id)
 		}
 	}

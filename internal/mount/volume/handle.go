@@ -207,9 +207,12 @@ func (handle *Handle) reportSyncFailure() error {
 
 // saveWrites commits the file's buffer and gives up its write lease, unless pages need that.
 func (handle *Handle) saveWrites() error {
-	writer := handle.state.fileWriter.Load()
-	if writer == nil || !isWritable(handle.flags) {
+	if !isWritable(handle.flags) {
 		return nil
+	}
+	writer := handle.state.fileWriter.Load()
+	if writer == nil { // An inherited handle can have a failure nevertheless.
+		return handle.reportFailure()
 	}
 	writer.operation.Lock()
 	defer writer.operation.Unlock()

@@ -95,6 +95,12 @@ func (volume *Volume) Export(handles []*Handle) *pb.VolumeState {
 	}
 	exported.Files = slices.Collect(maps.Values(files))
 	exported.LostCreates, exported.LostWrites = volume.lostCreates.exportRecords(), volume.lostWrites.exportRecords()
+	for key, loss := range volume.unreportedLosses.Range {
+		if handle := key.(*Handle); handle.isReleased.Load() {
+			released := &pb.ReleasedLoss{File: handle.state.id, Cause: ExportError(new(loss.(error))), HasRefusedClose: handle.hasRefusedClose.Load()}
+			exported.ReleasedLosses = append(exported.ReleasedLosses, released)
+		}
+	}
 	volume.writeLosses.mutex.Lock()
 	defer volume.writeLosses.mutex.Unlock()
 	exported.WriteLosses = map[uint64]*pb.PendingError{}
@@ -122,6 +128,10 @@ func (volume *Volume) exportFile(state *inodeState) *pb.VolumeFile {
 		file.LostOwners = map[uint64]*pb.LockLoss{}
 		for owner, loss := range confirmed.lostOwners {
 			file.LostOwners[owner] = loss.exportState()
+		}
+		file.ExclusiveLockStarts = map[uint32]*pb.ExclusiveLockStart{}
+		for process, start := range confirmed.exclusiveStarts {
+			file.ExclusiveLockStarts[process] = &pb.ExclusiveLockStart{TimeNs: start.timeNs, Links: start.links}
 		}
 	}
 	return file
@@ -202,17 +212,23 @@ func (losses *lostCreates) importRecords(records []*pb.LossRecord) {
 type inheritedError struct {
 	message string
 	errno   syscall.Errno
+	// isStoreLoss states that it wrapped errStoresDiscarded.
+	isStoreLoss bool
 }
 
 func (err inheritedError) Error() string { return err.message }
 func (err inheritedError) Unwrap() error { return err.errno }
+
+func (err inheritedError) Is(target error) bool {
+	return err.isStoreLoss && target == errStoresDiscarded
+}
 
 // ExportError returns nil if failure is nil.
 func ExportError(failure *error) *pb.PendingError {
 	if failure == nil {
 		return nil
 	}
-	return &pb.PendingError{Errno: uint32(GetErrno(*failure)), Message: []byte((*failure).Error())}
+	return &pb.PendingError{Errno: uint32(GetErrno(*failure)), Message: []byte((*failure).Error()), IsStoreLoss: errors.Is(*failure, errStoresDiscarded)}
 }
 
 // ImportError is the inverse of ExportError.
@@ -220,7 +236,7 @@ func ImportError(failure *pb.PendingError) *error {
 	if failure == nil {
 		return nil
 	}
-	return new(error(inheritedError{string(failure.Message), syscall.Errno(failure.Errno)}))
+	return new(error(inheritedError{string(failure.Message), syscall.Errno(failure.Errno), failure.IsStoreLoss}))
 }
 
 // HandleKey identifies an inherited handle. Number is that of Handle.GetNumber.
@@ -234,6 +250,12 @@ func Inherit(config Config, state *pb.VolumeState) (*Volume, map[HandleKey]*Hand
 	volume.lostWrites.importRecords(state.LostWrites)
 	for file, cause := range state.WriteLosses {
 		volume.writeLosses.recordLoss(file, *ImportError(cause))
+	}
+	for _, loss := range state.ReleasedLosses {
+		released := &Handle{state: &inodeState{id: loss.File}}
+		released.isReleased.Store(true)
+		released.hasRefusedClose.Store(loss.HasRefusedClose)
+		volume.unreportedLosses.Store(released, *ImportError(loss.Cause))
 	}
 	for _, file := range state.Files {
 		for _, exported := range file.Handles {
@@ -291,6 +313,13 @@ func (volume *Volume) importFile(file *pb.VolumeFile) {
 		}
 		for owner, loss := range file.LostOwners {
 			confirmed.lostOwners[owner] = importLockLoss(loss)
+		}
+		confirmed.exclusiveStarts = map[uint32]exclusiveLockStart{}
+		for process, start := range file.ExclusiveLockStarts {
+			confirmed.exclusiveStarts[process] = exclusiveLockStart{start.TimeNs, start.Links}
+		}
+		if len(file.ExclusiveLockStarts) > 0 && len(file.Locks) > 0 {
+			volume.lockedFiles.Store(state, nil)
 		}
 	}
 	if table := state.locks.Load(); table == nil || len(table.holders) == 0 { // Otherwise the reference is that of holders.

@@ -1492,9 +1492,11 @@ func (x *RepositoryUser) GetHasPartialRefs() bool {
 
 // PendingError is the failure that a later call must return.
 type PendingError struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Errno         uint32                 `protobuf:"varint,1,opt,name=errno,proto3" json:"errno,omitempty"`
-	Message       []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Errno   uint32                 `protobuf:"varint,1,opt,name=errno,proto3" json:"errno,omitempty"`
+	Message []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// is_store_loss states that it is about stores into a shared mapping.
+	IsStoreLoss   bool `protobuf:"varint,3,opt,name=is_store_loss,json=isStoreLoss,proto3" json:"is_store_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1543,6 +1545,13 @@ func (x *PendingError) GetMessage() []byte {
 	return nil
 }
 
+func (x *PendingError) GetIsStoreLoss() bool {
+	if x != nil {
+		return x.IsStoreLoss
+	}
+	return false
+}
+
 // VolumeState has no unsaved write and no request with an unknown outcome.
 type VolumeState struct {
 	state              protoimpl.MessageState   `protogen:"open.v1"`
@@ -1552,6 +1561,7 @@ type VolumeState struct {
 	WriteLosses        map[uint64]*PendingError `protobuf:"bytes,4,rep,name=write_losses,json=writeLosses,proto3" json:"write_losses,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	LostCreates        []*LossRecord            `protobuf:"bytes,5,rep,name=lost_creates,json=lostCreates,proto3" json:"lost_creates,omitempty"`
 	LostWrites         []*LossRecord            `protobuf:"bytes,6,rep,name=lost_writes,json=lostWrites,proto3" json:"lost_writes,omitempty"`
+	ReleasedLosses     []*ReleasedLoss          `protobuf:"bytes,7,rep,name=released_losses,json=releasedLosses,proto3" json:"released_losses,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1628,6 +1638,74 @@ func (x *VolumeState) GetLostWrites() []*LossRecord {
 	return nil
 }
 
+func (x *VolumeState) GetReleasedLosses() []*ReleasedLoss {
+	if x != nil {
+		return x.ReleasedLosses
+	}
+	return nil
+}
+
+// ReleasedLoss is the unreported_loss of a handle that has been released. It fails the stop of the mount.
+type ReleasedLoss struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	File            uint64                 `protobuf:"fixed64,1,opt,name=file,proto3" json:"file,omitempty"`
+	Cause           *PendingError          `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	HasRefusedClose bool                   `protobuf:"varint,3,opt,name=has_refused_close,json=hasRefusedClose,proto3" json:"has_refused_close,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReleasedLoss) Reset() {
+	*x = ReleasedLoss{}
+	mi := &file_remount_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasedLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasedLoss) ProtoMessage() {}
+
+func (x *ReleasedLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_remount_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasedLoss.ProtoReflect.Descriptor instead.
+func (*ReleasedLoss) Descriptor() ([]byte, []int) {
+	return file_remount_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReleasedLoss) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *ReleasedLoss) GetCause() *PendingError {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
+func (x *ReleasedLoss) GetHasRefusedClose() bool {
+	if x != nil {
+		return x.HasRefusedClose
+	}
+	return false
+}
+
 type SessionState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Mount         uint64                 `protobuf:"fixed64,1,opt,name=mount,proto3" json:"mount,omitempty"`
@@ -1641,7 +1719,7 @@ type SessionState struct {
 
 func (x *SessionState) Reset() {
 	*x = SessionState{}
-	mi := &file_remount_proto_msgTypes[17]
+	mi := &file_remount_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1731,7 @@ func (x *SessionState) String() string {
 func (*SessionState) ProtoMessage() {}
 
 func (x *SessionState) ProtoReflect() protoreflect.Message {
-	mi := &file_remount_proto_msgTypes[17]
+	mi := &file_remount_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1744,7 @@ func (x *SessionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionState.ProtoReflect.Descriptor instead.
 func (*SessionState) Descriptor() ([]byte, []int) {
-	return file_remount_proto_rawDescGZIP(), []int{17}
+	return file_remount_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SessionState) GetMount() uint64 {
@@ -1709,7 +1787,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_remount_proto_msgTypes[18]
+	mi := &file_remount_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1799,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_remount_proto_msgTypes[18]
+	mi := &file_remount_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1812,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_remount_proto_rawDescGZIP(), []int{18}
+	return file_remount_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LossRecord) GetFragment() uint64 {
@@ -1772,13 +1850,15 @@ type VolumeFile struct {
 	LockVersion   uint64               `protobuf:"varint,9,opt,name=lock_version,json=lockVersion,proto3" json:"lock_version,omitempty"`
 	LockLossCount uint64               `protobuf:"varint,10,opt,name=lock_loss_count,json=lockLossCount,proto3" json:"lock_loss_count,omitempty"`
 	LostOwners    map[uint64]*LockLoss `protobuf:"bytes,11,rep,name=lost_owners,json=lostOwners,proto3" json:"lost_owners,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// exclusive_lock_starts is indexed by process.
+	ExclusiveLockStarts map[uint32]*ExclusiveLockStart `protobuf:"bytes,12,rep,name=exclusive_lock_starts,json=exclusiveLockStarts,proto3" json:"exclusive_lock_starts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *VolumeFile) Reset() {
 	*x = VolumeFile{}
-	mi := &file_remount_proto_msgTypes[19]
+	mi := &file_remount_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1870,7 @@ func (x *VolumeFile) String() string {
 func (*VolumeFile) ProtoMessage() {}
 
 func (x *VolumeFile) ProtoReflect() protoreflect.Message {
-	mi := &file_remount_proto_msgTypes[19]
+	mi := &file_remount_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1883,7 @@ func (x *VolumeFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeFile.ProtoReflect.Descriptor instead.
 func (*VolumeFile) Descriptor() ([]byte, []int) {
-	return file_remount_proto_rawDescGZIP(), []int{19}
+	return file_remount_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VolumeFile) GetId() uint64 {
@@ -1883,6 +1963,65 @@ func (x *VolumeFile) GetLostOwners() map[uint64]*LockLoss {
 	return nil
 }
 
+func (x *VolumeFile) GetExclusiveLockStarts() map[uint32]*ExclusiveLockStart {
+	if x != nil {
+		return x.ExclusiveLockStarts
+	}
+	return nil
+}
+
+type ExclusiveLockStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeNs        int64                  `protobuf:"varint,1,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	Links         []*ParentLink          `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExclusiveLockStart) Reset() {
+	*x = ExclusiveLockStart{}
+	mi := &file_remount_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExclusiveLockStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExclusiveLockStart) ProtoMessage() {}
+
+func (x *ExclusiveLockStart) ProtoReflect() protoreflect.Message {
+	mi := &file_remount_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExclusiveLockStart.ProtoReflect.Descriptor instead.
+func (*ExclusiveLockStart) Descriptor() ([]byte, []int) {
+	return file_remount_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ExclusiveLockStart) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *ExclusiveLockStart) GetLinks() []*ParentLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 // HandleLoss concerns the handles with numbers up to last_handle.
 type HandleLoss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1894,7 +2033,7 @@ type HandleLoss struct {
 
 func (x *HandleLoss) Reset() {
 	*x = HandleLoss{}
-	mi := &file_remount_proto_msgTypes[20]
+	mi := &file_remount_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2045,7 @@ func (x *HandleLoss) String() string {
 func (*HandleLoss) ProtoMessage() {}
 
 func (x *HandleLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_remount_proto_msgTypes[20]
+	mi := &file_remount_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2058,7 @@ func (x *HandleLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandleLoss.ProtoReflect.Descriptor instead.
 func (*HandleLoss) Descriptor() ([]byte, []int) {
-	return file_remount_proto_rawDescGZIP(), []int{20}
+	return file_remount_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HandleLoss) GetCause() *PendingError {
@@ -1946,7 +2085,7 @@ type LockLoss struct {
 
 func (x *LockLoss) Reset() {
 	*x = LockLoss{}
-	mi := &file_remount_proto_msgTypes[21]
+	mi := &file_remount_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2097,7 @@ func (x *LockLoss) String() string {
 func (*LockLoss) ProtoMessage() {}
 
 func (x *LockLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_remount_proto_msgTypes[21]
+	mi := &file_remount_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2110,7 @@ func (x *LockLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockLoss.ProtoReflect.Descriptor instead.
 func (*LockLoss) Descriptor() ([]byte, []int) {
-	return file_remount_proto_rawDescGZIP(), []int{21}
+	return file_remount_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LockLoss) GetNumber() uint64 {
@@ -2010,7 +2149,7 @@ type VolumeHandle struct {
 
 func (x *VolumeHandle) Reset() {
 	*x = VolumeHandle{}
-	mi := &file_remount_proto_msgTypes[22]
+	mi := &file_remount_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2161,7 @@ func (x *VolumeHandle) String() string {
 func (*VolumeHandle) ProtoMessage() {}
 
 func (x *VolumeHandle) ProtoReflect() protoreflect.Message {
-	mi := &file_remount_proto_msgTypes[22]
+	mi := &file_remount_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2174,7 @@ func (x *VolumeHandle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeHandle.ProtoReflect.Descriptor instead.
 func (*VolumeHandle) Descriptor() ([]byte, []int) {
-	return file_remount_proto_rawDescGZIP(), []int{22}
+	return file_remount_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VolumeHandle) GetNumber() uint64 {
@@ -2303,10 +2442,11 @@ const file_remount_proto_rawDesc = "" +
 	"\x10has_partial_refs\x18\x05 \x01(\bR\x0ehasPartialRefs\x1a<\n" +
 	"\x0eIsRefusedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\">\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"b\n" +
 	"\fPendingError\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\fR\amessage\"\xa4\x03\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\x12\"\n" +
+	"\ris_store_loss\x18\x03 \x01(\bR\visStoreLoss\"\xe3\x03\n" +
 	"\vVolumeState\x12.\n" +
 	"\asession\x18\x01 \x01(\v2\x14.roamfs.SessionStateR\asession\x120\n" +
 	"\x14last_extent_sequence\x18\x02 \x01(\x04R\x12lastExtentSequence\x12(\n" +
@@ -2314,10 +2454,15 @@ const file_remount_proto_rawDesc = "" +
 	"\fwrite_losses\x18\x04 \x03(\v2$.roamfs.VolumeState.WriteLossesEntryR\vwriteLosses\x125\n" +
 	"\flost_creates\x18\x05 \x03(\v2\x12.roamfs.LossRecordR\vlostCreates\x123\n" +
 	"\vlost_writes\x18\x06 \x03(\v2\x12.roamfs.LossRecordR\n" +
-	"lostWrites\x1aT\n" +
+	"lostWrites\x12=\n" +
+	"\x0freleased_losses\x18\a \x03(\v2\x14.roamfs.ReleasedLossR\x0ereleasedLosses\x1aT\n" +
 	"\x10WriteLossesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.roamfs.PendingErrorR\x05value:\x028\x01\"\x89\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.roamfs.PendingErrorR\x05value:\x028\x01\"z\n" +
+	"\fReleasedLoss\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x06R\x04file\x12*\n" +
+	"\x05cause\x18\x02 \x01(\v2\x14.roamfs.PendingErrorR\x05cause\x12*\n" +
+	"\x11has_refused_close\x18\x03 \x01(\bR\x0fhasRefusedClose\"\x89\x01\n" +
 	"\fSessionState\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12&\n" +
 	"\x0flast_request_id\x18\x02 \x01(\x04R\rlastRequestId\x12#\n" +
@@ -2328,7 +2473,7 @@ const file_remount_proto_rawDesc = "" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vis_reported\x18\x03 \x01(\bR\n" +
-	"isReported\"\xa2\x04\n" +
+	"isReported\"\xe7\x05\n" +
 	"\n" +
 	"VolumeFile\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
@@ -2344,10 +2489,17 @@ const file_remount_proto_rawDesc = "" +
 	"\x0flock_loss_count\x18\n" +
 	" \x01(\x04R\rlockLossCount\x12C\n" +
 	"\vlost_owners\x18\v \x03(\v2\".roamfs.VolumeFile.LostOwnersEntryR\n" +
-	"lostOwners\x1aO\n" +
+	"lostOwners\x12_\n" +
+	"\x15exclusive_lock_starts\x18\f \x03(\v2+.roamfs.VolumeFile.ExclusiveLockStartsEntryR\x13exclusiveLockStarts\x1aO\n" +
 	"\x0fLostOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\v2\x10.roamfs.LockLossR\x05value:\x028\x01\"Y\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.roamfs.LockLossR\x05value:\x028\x01\x1ab\n" +
+	"\x18ExclusiveLockStartsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.roamfs.ExclusiveLockStartR\x05value:\x028\x01\"W\n" +
+	"\x12ExclusiveLockStart\x12\x17\n" +
+	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x12(\n" +
+	"\x05links\x18\x02 \x03(\v2\x12.roamfs.ParentLinkR\x05links\"Y\n" +
 	"\n" +
 	"HandleLoss\x12*\n" +
 	"\x05cause\x18\x01 \x01(\v2\x14.roamfs.PendingErrorR\x05cause\x12\x1f\n" +
@@ -2385,42 +2537,46 @@ func file_remount_proto_rawDescGZIP() []byte {
 	return file_remount_proto_rawDescData
 }
 
-var file_remount_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_remount_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_remount_proto_goTypes = []any{
-	(*RemountOffer)(nil),     // 0: roamfs.RemountOffer
-	(*DeviceSettings)(nil),   // 1: roamfs.DeviceSettings
-	(*MountState)(nil),       // 2: roamfs.MountState
-	(*PostponedRequest)(nil), // 3: roamfs.PostponedRequest
-	(*KernelState)(nil),      // 4: roamfs.KernelState
-	(*KernelNode)(nil),       // 5: roamfs.KernelNode
-	(*KernelDentry)(nil),     // 6: roamfs.KernelDentry
-	(*KernelFile)(nil),       // 7: roamfs.KernelFile
-	(*FileSystemState)(nil),  // 8: roamfs.FileSystemState
-	(*OpenFile)(nil),         // 9: roamfs.OpenFile
-	(*DatabaseLock)(nil),     // 10: roamfs.DatabaseLock
-	(*OpenDirectory)(nil),    // 11: roamfs.OpenDirectory
-	(*ThreadRetry)(nil),      // 12: roamfs.ThreadRetry
-	(*RequiredChild)(nil),    // 13: roamfs.RequiredChild
-	(*RepositoryUser)(nil),   // 14: roamfs.RepositoryUser
-	(*PendingError)(nil),     // 15: roamfs.PendingError
-	(*VolumeState)(nil),      // 16: roamfs.VolumeState
-	(*SessionState)(nil),     // 17: roamfs.SessionState
-	(*LossRecord)(nil),       // 18: roamfs.LossRecord
-	(*VolumeFile)(nil),       // 19: roamfs.VolumeFile
-	(*HandleLoss)(nil),       // 20: roamfs.HandleLoss
-	(*LockLoss)(nil),         // 21: roamfs.LockLoss
-	(*VolumeHandle)(nil),     // 22: roamfs.VolumeHandle
-	nil,                      // 23: roamfs.RemountOffer.SettingsEntry
-	nil,                      // 24: roamfs.FileSystemState.JournalRefusalsEntry
-	nil,                      // 25: roamfs.RepositoryUser.IsRefusedEntry
-	nil,                      // 26: roamfs.VolumeState.WriteLossesEntry
-	nil,                      // 27: roamfs.VolumeFile.LostOwnersEntry
-	(*Entry)(nil),            // 28: roamfs.Entry
-	(*Lock)(nil),             // 29: roamfs.Lock
-	(*Credentials)(nil),      // 30: roamfs.Credentials
+	(*RemountOffer)(nil),       // 0: roamfs.RemountOffer
+	(*DeviceSettings)(nil),     // 1: roamfs.DeviceSettings
+	(*MountState)(nil),         // 2: roamfs.MountState
+	(*PostponedRequest)(nil),   // 3: roamfs.PostponedRequest
+	(*KernelState)(nil),        // 4: roamfs.KernelState
+	(*KernelNode)(nil),         // 5: roamfs.KernelNode
+	(*KernelDentry)(nil),       // 6: roamfs.KernelDentry
+	(*KernelFile)(nil),         // 7: roamfs.KernelFile
+	(*FileSystemState)(nil),    // 8: roamfs.FileSystemState
+	(*OpenFile)(nil),           // 9: roamfs.OpenFile
+	(*DatabaseLock)(nil),       // 10: roamfs.DatabaseLock
+	(*OpenDirectory)(nil),      // 11: roamfs.OpenDirectory
+	(*ThreadRetry)(nil),        // 12: roamfs.ThreadRetry
+	(*RequiredChild)(nil),      // 13: roamfs.RequiredChild
+	(*RepositoryUser)(nil),     // 14: roamfs.RepositoryUser
+	(*PendingError)(nil),       // 15: roamfs.PendingError
+	(*VolumeState)(nil),        // 16: roamfs.VolumeState
+	(*ReleasedLoss)(nil),       // 17: roamfs.ReleasedLoss
+	(*SessionState)(nil),       // 18: roamfs.SessionState
+	(*LossRecord)(nil),         // 19: roamfs.LossRecord
+	(*VolumeFile)(nil),         // 20: roamfs.VolumeFile
+	(*ExclusiveLockStart)(nil), // 21: roamfs.ExclusiveLockStart
+	(*HandleLoss)(nil),         // 22: roamfs.HandleLoss
+	(*LockLoss)(nil),           // 23: roamfs.LockLoss
+	(*VolumeHandle)(nil),       // 24: roamfs.VolumeHandle
+	nil,                        // 25: roamfs.RemountOffer.SettingsEntry
+	nil,                        // 26: roamfs.FileSystemState.JournalRefusalsEntry
+	nil,                        // 27: roamfs.RepositoryUser.IsRefusedEntry
+	nil,                        // 28: roamfs.VolumeState.WriteLossesEntry
+	nil,                        // 29: roamfs.VolumeFile.LostOwnersEntry
+	nil,                        // 30: roamfs.VolumeFile.ExclusiveLockStartsEntry
+	(*Entry)(nil),              // 31: roamfs.Entry
+	(*Lock)(nil),               // 32: roamfs.Lock
+	(*ParentLink)(nil),         // 33: roamfs.ParentLink
+	(*Credentials)(nil),        // 34: roamfs.Credentials
 }
 var file_remount_proto_depIdxs = []int32{
-	23, // 0: roamfs.RemountOffer.settings:type_name -> roamfs.RemountOffer.SettingsEntry
+	25, // 0: roamfs.RemountOffer.settings:type_name -> roamfs.RemountOffer.SettingsEntry
 	1,  // 1: roamfs.RemountOffer.device:type_name -> roamfs.DeviceSettings
 	3,  // 2: roamfs.MountState.requests:type_name -> roamfs.PostponedRequest
 	8,  // 3: roamfs.MountState.file_system:type_name -> roamfs.FileSystemState
@@ -2432,37 +2588,42 @@ var file_remount_proto_depIdxs = []int32{
 	11, // 9: roamfs.FileSystemState.directories:type_name -> roamfs.OpenDirectory
 	12, // 10: roamfs.FileSystemState.retries:type_name -> roamfs.ThreadRetry
 	13, // 11: roamfs.FileSystemState.required_children:type_name -> roamfs.RequiredChild
-	24, // 12: roamfs.FileSystemState.journal_refusals:type_name -> roamfs.FileSystemState.JournalRefusalsEntry
+	26, // 12: roamfs.FileSystemState.journal_refusals:type_name -> roamfs.FileSystemState.JournalRefusalsEntry
 	14, // 13: roamfs.FileSystemState.repository_users:type_name -> roamfs.RepositoryUser
 	15, // 14: roamfs.OpenFile.unreported_error:type_name -> roamfs.PendingError
 	10, // 15: roamfs.OpenFile.database_locks:type_name -> roamfs.DatabaseLock
-	28, // 16: roamfs.OpenDirectory.entries:type_name -> roamfs.Entry
-	25, // 17: roamfs.RepositoryUser.is_refused:type_name -> roamfs.RepositoryUser.IsRefusedEntry
-	17, // 18: roamfs.VolumeState.session:type_name -> roamfs.SessionState
-	19, // 19: roamfs.VolumeState.files:type_name -> roamfs.VolumeFile
-	26, // 20: roamfs.VolumeState.write_losses:type_name -> roamfs.VolumeState.WriteLossesEntry
-	18, // 21: roamfs.VolumeState.lost_creates:type_name -> roamfs.LossRecord
-	18, // 22: roamfs.VolumeState.lost_writes:type_name -> roamfs.LossRecord
-	22, // 23: roamfs.VolumeFile.handles:type_name -> roamfs.VolumeHandle
-	20, // 24: roamfs.VolumeFile.store_loss:type_name -> roamfs.HandleLoss
-	20, // 25: roamfs.VolumeFile.reported_loss:type_name -> roamfs.HandleLoss
-	29, // 26: roamfs.VolumeFile.locks:type_name -> roamfs.Lock
-	27, // 27: roamfs.VolumeFile.lost_owners:type_name -> roamfs.VolumeFile.LostOwnersEntry
-	15, // 28: roamfs.HandleLoss.cause:type_name -> roamfs.PendingError
-	29, // 29: roamfs.LockLoss.locks:type_name -> roamfs.Lock
-	30, // 30: roamfs.VolumeHandle.caller:type_name -> roamfs.Credentials
-	15, // 31: roamfs.VolumeHandle.failure:type_name -> roamfs.PendingError
-	15, // 32: roamfs.VolumeHandle.unreported_loss:type_name -> roamfs.PendingError
-	21, // 33: roamfs.VolumeHandle.lock_loss:type_name -> roamfs.LockLoss
-	29, // 34: roamfs.VolumeHandle.held_locks:type_name -> roamfs.Lock
-	29, // 35: roamfs.VolumeHandle.required_locks:type_name -> roamfs.Lock
-	15, // 36: roamfs.VolumeState.WriteLossesEntry.value:type_name -> roamfs.PendingError
-	21, // 37: roamfs.VolumeFile.LostOwnersEntry.value:type_name -> roamfs.LockLoss
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	31, // 16: roamfs.OpenDirectory.entries:type_name -> roamfs.Entry
+	27, // 17: roamfs.RepositoryUser.is_refused:type_name -> roamfs.RepositoryUser.IsRefusedEntry
+	18, // 18: roamfs.VolumeState.session:type_name -> roamfs.SessionState
+	20, // 19: roamfs.VolumeState.files:type_name -> roamfs.VolumeFile
+	28, // 20: roamfs.VolumeState.write_losses:type_name -> roamfs.VolumeState.WriteLossesEntry
+	19, // 21: roamfs.VolumeState.lost_creates:type_name -> roamfs.LossRecord
+	19, // 22: roamfs.VolumeState.lost_writes:type_name -> roamfs.LossRecord
+	17, // 23: roamfs.VolumeState.released_losses:type_name -> roamfs.ReleasedLoss
+	15, // 24: roamfs.ReleasedLoss.cause:type_name -> roamfs.PendingError
+	24, // 25: roamfs.VolumeFile.handles:type_name -> roamfs.VolumeHandle
+	22, // 26: roamfs.VolumeFile.store_loss:type_name -> roamfs.HandleLoss
+	22, // 27: roamfs.VolumeFile.reported_loss:type_name -> roamfs.HandleLoss
+	32, // 28: roamfs.VolumeFile.locks:type_name -> roamfs.Lock
+	29, // 29: roamfs.VolumeFile.lost_owners:type_name -> roamfs.VolumeFile.LostOwnersEntry
+	30, // 30: roamfs.VolumeFile.exclusive_lock_starts:type_name -> roamfs.VolumeFile.ExclusiveLockStartsEntry
+	33, // 31: roamfs.ExclusiveLockStart.links:type_name -> roamfs.ParentLink
+	15, // 32: roamfs.HandleLoss.cause:type_name -> roamfs.PendingError
+	32, // 33: roamfs.LockLoss.locks:type_name -> roamfs.Lock
+	34, // 34: roamfs.VolumeHandle.caller:type_name -> roamfs.Credentials
+	15, // 35: roamfs.VolumeHandle.failure:type_name -> roamfs.PendingError
+	15, // 36: roamfs.VolumeHandle.unreported_loss:type_name -> roamfs.PendingError
+	23, // 37: roamfs.VolumeHandle.lock_loss:type_name -> roamfs.LockLoss
+	32, // 38: roamfs.VolumeHandle.held_locks:type_name -> roamfs.Lock
+	32, // 39: roamfs.VolumeHandle.required_locks:type_name -> roamfs.Lock
+	15, // 40: roamfs.VolumeState.WriteLossesEntry.value:type_name -> roamfs.PendingError
+	23, // 41: roamfs.VolumeFile.LostOwnersEntry.value:type_name -> roamfs.LockLoss
+	21, // 42: roamfs.VolumeFile.ExclusiveLockStartsEntry.value:type_name -> roamfs.ExclusiveLockStart
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_remount_proto_init() }
@@ -2480,7 +2641,7 @@ func file_remount_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remount_proto_rawDesc), len(file_remount_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
