@@ -41,6 +41,7 @@ type fileSystem struct {
 	removals       removalRun
 	readingThreads readingThreads
 	mappings       *writeback.Tracker
+	writtenFiles   writtenFiles
 	internalNames  *internalNames
 	lookahead      *lookahead.Workers
 	prober         *nameProber

@@ -98,6 +98,7 @@ func (fs *fileSystem) checkLockOwner(request request) error {
 	case fusedev.OpWrite:
 		fs.journals.clearRefusal(request.Pid)
 		if input, _ := fusedev.ParseInput[fuse.WriteIn](request.Request); input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
+			fs.writtenFiles.recordWrite(input.Fh, request.id, writerIdentity{request.Pid, input.LockOwner})
 			return fs.files.getState(input.Fh).checkWriterLocks(request.Pid, input.LockOwner)
 		}
 	case fusedev.OpFsync:

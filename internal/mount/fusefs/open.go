@@ -192,6 +192,9 @@ func (fs *fileSystem) releaseFile(request request) error {
 	}
 	file.kind.NeedsNoLease = file.kind.NeedsNoLease && !file.isSizeUser.Load()
 	fs.cache.Release(request.id, file.kind)
+	if file.kind.IsWritable {
+		fs.writtenFiles.removeHandle(input.Fh)
+	}
 	fs.files.removeHandle(input.Fh)
 	if !fragment.IsSealed(request.id) {
 		fs.device.ReleaseRoot()

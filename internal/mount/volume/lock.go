@@ -35,6 +35,8 @@ type lockTable struct {
 	holders map[lockOwner]*Handle
 	// refusedRanges has, as shared locks, the ranges of the requests whose outcome is unknown.
 	refusedRanges []*pb.Lock
+	// unsavedHolders has the processes whose unlock still waits for saveProtectedWrites, also after a refusal.
+	unsavedHolders []uint32
 	// waiterCount is the number of blocking requests that have met a conflict.
 	waiterCount atomic.Int64
 	confirmed   confirmedLocks
@@ -214,7 +216,11 @@ func (volume *Volume) sendLock(file *inodeState, lock *pb.Lock, holder *Handle, 
 // exchangeLock is the mutation of sendLock, with its effect on the confirmed locks.
 func (volume *Volume) exchangeLock(file *inodeState, lock *pb.Lock, holder *Handle, isBlocking bool) (*pb.Reply, error) {
 	confirmed := &file.getLockTable().confirmed
-	if err := volume.commitAllDelegatedLocks(file); err != nil {
+	err := volume.saveProtectedWrites(file, lock)
+	if err == nil {
+		err = volume.commitAllDelegatedLocks(file)
+	}
+	if err != nil {
 		if lock.Type == pb.LockType_LOCK_TYPE_UNLOCK {
 			volume.recordRefusedUnlock(file, lock)
 		}
@@ -225,7 +231,7 @@ func (volume *Volume) exchangeLock(file *inodeState, lock *pb.Lock, holder *Hand
 	}
 	condition := confirmed.beginRequest(lock)
 	defer confirmed.endRequest()
-	operation := &pb.Operation{Fragment: file.id, Kind: &pb.Operation_SetLock{SetLock: lock}, RequireLock: condition.isRequired, IsBlocking: isBlocking}
+	operation := &pb.Operation{Fragment: file.id, Kind: &pb.Operation_SetLock{SetLock: volume.markMappingGuard(file.id, lock)}, RequireLock: condition.isRequired, IsBlocking: isBlocking}
 	// A lock changes nothing that the caches below hold.
 	reply, err := volume.session.Mutate(volume.background, newUpdate(nil, operation), func([]uint64) {})
 	if condition.isRequired && errors.Is(err, session.ErrFenced) {

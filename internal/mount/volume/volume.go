@@ -56,6 +56,8 @@ type Config struct {
 	// WriteBackPages drops the pages of file, and returns once their stores are applied or lost. It calls stopFills before the
 	// last drop. Only callers of RetainWriteLease and AcquireWriteLease need it.
 	WriteBackPages func(file uint64, stopFills func()) error
+	// Mappings is nil if no file can be mapped.
+	Mappings Mappings
 	// ListReferenced returns those of orphans that the application refers to without a handle.
 	ListReferenced func(orphans []uint64) []uint64
 	// FindPath is that of holder.Session.

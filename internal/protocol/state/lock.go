@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -44,6 +45,15 @@ func setLock(inode *pb.Inode, operation *pb.Lock, origin *pb.Origin) error {
 	}
 	inode.Locks = locks
 	return nil
+}
+
+// revokeLocks ends the selected locks without their unlock. The stores that one of them guards may be lost, and no call tells their
+// process. So it then ends all locks: their holders would go on with memory that lacks those stores.
+func (edit *change) revokeLocks(inode *pb.Inode, isSelected func(*pb.Lock) bool) {
+	mayLoseStores := slices.ContainsFunc(inode.Locks, func(lock *pb.Lock) bool { return lock.GuardsMapping && isSelected(lock) })
+	if inode.Locks = slices.DeleteFunc(inode.Locks, isSelected); mayLoseStores && edit.state.IsFormatActive(format.Version5) {
+		inode.Locks = nil
+	}
 }
 
 // ReplaceLocks returns held with the owner's locks in the requested range replaced, and adjacent ones

@@ -236,7 +236,7 @@ func (edit *change) detachSites(inode *pb.Inode, siteMask uint32) {
 	if siteMask&(1<<inode.HoldSite) != 0 {
 		inode.HoldSite = 0
 	}
-	inode.Locks = slices.DeleteFunc(inode.Locks, func(lock *pb.Lock) bool { return siteMask&(1<<lock.Site) != 0 })
+	edit.revokeLocks(inode, func(lock *pb.Lock) bool { return siteMask&(1<<lock.Site) != 0 })
 	edit.loadAllSlices(inode)
 	for _, slice := range inode.Slices {
 		slice.Extent.IsLost = slice.Extent.IsLost || siteMask&(1<<slice.Extent.Site) != 0

@@ -192,5 +192,5 @@ func (edit *change) fenceMount(inode *pb.Inode, mount uint64) {
 	if inode.Writer.GetMount() == mount {
 		edit.endWriteLease(inode)
 	}
-	inode.Locks = slices.DeleteFunc(inode.Locks, func(lock *pb.Lock) bool { return lock.Mount == mount })
+	edit.revokeLocks(inode, func(lock *pb.Lock) bool { return lock.Mount == mount })
 }

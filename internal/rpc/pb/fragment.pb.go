@@ -1404,8 +1404,10 @@ type Lock struct {
 	Start uint64                 `protobuf:"varint,5,opt,name=start,proto3" json:"start,omitempty"`
 	End   uint64                 `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
 	// flock(2) locks and fcntl(2) locks never conflict with each other.
-	IsFlock       bool   `protobuf:"varint,7,opt,name=is_flock,json=isFlock,proto3" json:"is_flock,omitempty"`
-	Pid           uint32 `protobuf:"varint,8,opt,name=pid,proto3" json:"pid,omitempty"`
+	IsFlock bool   `protobuf:"varint,7,opt,name=is_flock,json=isFlock,proto3" json:"is_flock,omitempty"`
+	Pid     uint32 `protobuf:"varint,8,opt,name=pid,proto3" json:"pid,omitempty"`
+	// guards_mapping marks an exclusive lock whose mount may store into a mapping of the file. Its fence ends all locks on the file. Format 5.
+	GuardsMapping bool `protobuf:"varint,60,opt,name=guards_mapping,json=guardsMapping,proto3" json:"guards_mapping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1494,6 +1496,13 @@ func (x *Lock) GetPid() uint32 {
 		return x.Pid
 	}
 	return 0
+}
+
+func (x *Lock) GetGuardsMapping() bool {
+	if x != nil {
+		return x.GuardsMapping
+	}
+	return false
 }
 
 // CommitLocks replaces all locks of a mount on a file by the shared ones that it has granted by itself. If a
@@ -4016,7 +4025,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x0esequence_count\x18\x05 \x01(\rR\rsequenceCount\x12\x1b\n" +
 	"\thome_site\x18\x06 \x01(\rR\bhomeSite\x12\x1f\n" +
 	"\vis_squashed\x18\x0f \x01(\bR\n" +
-	"isSquashed\"\xc1\x01\n" +
+	"isSquashed\"\xe8\x01\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
@@ -4025,7 +4034,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\x05start\x18\x05 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\x04R\x03end\x12\x19\n" +
 	"\bis_flock\x18\a \x01(\bR\aisFlock\x12\x10\n" +
-	"\x03pid\x18\b \x01(\rR\x03pid\"Q\n" +
+	"\x03pid\x18\b \x01(\rR\x03pid\x12%\n" +
+	"\x0eguards_mapping\x18< \x01(\bR\rguardsMapping\"Q\n" +
 	"\vCommitLocks\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
