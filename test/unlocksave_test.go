@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/test/harness"
@@ -95,4 +96,20 @@ func TestFenceOfALockOnAMappingEndsTheOtherLocks(t *testing.T) {
 	survivor.expectResult("os.pread(files[0], 3, 0)", "EIO")
 	survivor.expectResult("os.pread(files[1], 3, 0)", "ok")
 	survivor.expectResult("os.close(os.open('mapped', os.O_RDWR)); os.pread(os.open('mapped', os.O_RDWR), 3, 0)", "ok")
+}
+
+func TestEachReadObeysALostLock(t *testing.T) {
+	first, second, process := startMountPair(t)
+	reader, writer := second.startStatementRunner(), first.startStatementRunner()
+	writer.expectResult("file = os.open('file', os.O_RDWR | os.O_CREAT); os.write(file, bytes(256 << 10)); os.fsync(file)", "ok")
+	reader.expectResult("holder, *sources = [os.open('file', os.O_RDONLY) for _ in range(5)]; fcntl.lockf(holder, fcntl.LOCK_SH)", "ok")
+	reader.expectResult("target, pipe = os.open('copy', os.O_WRONLY | os.O_CREAT), os.pipe()[1]; os.fsync(target)", "ok")
+	harness.RequireNoError(t, process.Signal(syscall.SIGSTOP))
+	writer.expectResult("fcntl.lockf(file, fcntl.LOCK_EX); os.pwrite(file, b'new', 0); os.fsync(file)", "ok")
+	harness.RequireNoError(t, process.Signal(syscall.SIGCONT))
+	reader.expectResult("os.copy_file_range(sources[0], target, 256 << 10)", "EIO")
+	reader.expectResult("os.copy_file_range(sources[1], target, 4096, 0, 1)", "EIO")
+	reader.expectResult("os.sendfile(target, sources[2], 0, 4096)", "EIO")
+	reader.expectResult("os.splice(sources[3], pipe, 4096)", "EIO")
+	reader.expectResult("assert os.sendfile(target, os.open('file', os.O_RDONLY), 0, 4096) == 4096", "ok")
 }

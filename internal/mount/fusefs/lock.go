@@ -88,9 +88,14 @@ func (fs *fileSystem) checkLockOwner(request request) error {
 		input, _ := fusedev.ParseInput[fuse.FlushIn](request.Request)
 		fs.journals.removeLock(request.id, input.LockOwner)
 	case fusedev.OpRead:
-		if input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request); input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+		input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request)
+		if input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
 			return cmp.Or(fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner), fs.journals.checkRead(request, input.LockOwner))
 		}
+		fs.files.getState(input.Fh).recordLockThread(request.Pid) // This is a page read of sendfile(2), splice(2) or a mapping.
+	case fusedev.OpCopyFileRange:
+		input, _ := fusedev.ParseInput[fuse.CopyFileRangeIn](request.Request)
+		fs.files.getState(input.FhIn).recordLockThread(request.Pid)
 	case fusedev.OpUnlink:
 		return cmp.Or(fs.checkFormerMount(request), fs.checkJournalRemoval(request))
 	case fusedev.OpOpen, fusedev.OpCreate:

@@ -2,7 +2,7 @@ package fusefs
 
 import "sync/atomic"
 
-// The kernel names the caller's fcntl(2) lock owner in a write, but only its thread in an fsync or a fallocate. All
+// The kernel names the caller's fcntl(2) lock owner in a write, but only its thread in an fsync, a fallocate, a copy or a page read. All
 // descriptors of a thread have one such owner, so an earlier write of that thread tells exactly which locks cover the call.
 
 // writerIdentity is the thread of a write, and its lock owner.
@@ -28,7 +28,7 @@ func (file *openFile) checkWriterLocks(thread uint32, owner uint64) error {
 	return file.handle.CheckLockOwner(owner)
 }
 
-// recordLockThread precedes an fsync or a fallocate of thread, which then fails if a lock that covers it is lost.
+// recordLockThread precedes a request that names only thread, and that then fails if a lock that covers it is lost.
 func (file *openFile) recordLockThread(thread uint32) {
 	if last := file.lastWriter.identity.Load(); last != nil && last.thread == thread && thread != 0 {
 		_ = file.handle.CheckLockOwner(last.owner) // The handle keeps the failure.

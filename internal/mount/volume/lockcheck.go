@@ -67,7 +67,7 @@ func (handle *Handle) reliesOnLocks() bool {
 	return false
 }
 
-// RecordLockThread is CheckLockOwner for a Sync or an Extend, of which the kernel names only the thread. That call then has the failure.
+// RecordLockThread is CheckLockOwner for a call of which the kernel names only the thread. That call then has the failure.
 // It takes each lock that may be the thread's: that of an open file description looks like one of its process, and an unknown thread
 // can belong to any process.
 func (handle *Handle) RecordLockThread(thread uint32) {
