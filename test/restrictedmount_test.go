@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -89,4 +90,31 @@ func TestMountOfASealedSubdirectory(t *testing.T) {
 	})
 	expectOutput(t, second.newShellCommand(0, nil, "$0 where inner/scene; cd inner; cat ../inner/scene"), true, "text")
 	expectOutput(t, second.newShellCommand(0, nil, "touch new"), false, "Read-only")
+}
+
+func TestMountOfAReplacedSubdirectoryFails(t *testing.T) {
+	for name, scenario := range map[string]struct{ before, after string }{
+		"seal":               {"", "$0 seal shows/alpha/shot"},
+		"seal of ancestor":   {"", "$0 seal shows"},
+		"unseal":             {"$0 seal shows/alpha/shot", "$0 unseal shows/alpha/shot"},
+		"unseal of ancestor": {"$0 seal shows/alpha", "$0 unseal shows/alpha"},
+		"absorption":         {"$0 seal shows/alpha", "$0 seal shows"},
+		"renamed ancestor":   {"mkdir archive", "mv shows archive; cat ../second/scene; $0 seal archive"},
+		"removal":            {"", "$0 rm -r shows; mkdir -p shows/alpha/shot"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first, second := startWriterAndSecondMount(t, "mkdir -p shows/alpha/shot; echo text >shows/alpha/shot/scene; "+scenario.before, func(second *mountFixture) {
+				second.extraFlags = []string{"--subdir", "shows/alpha/shot"}
+			})
+			reader := second.startStatementRunner()
+			reader.expectResult("file = os.open('scene', os.O_RDONLY)", "ok")
+			expectOutput(t, first.newShellCommand(0, nil, "cat ../second/scene; "+scenario.after), true, "text")
+			reader.expectResult(fmt.Sprintf("os.stat(%q)", second.getPath("scene")), "ESTALE")
+			reader.expectResult("assert mmap.mmap(file, 0, prot=mmap.PROT_READ)[:] == b'text\\n'; os.close(file); os.chdir('/')", "ok")
+			arguments := append(second.getMountArguments(), "--takeover", "--background", "--log-file", filepath.Join(t.TempDir(), "log"))
+			expectOutput(t, exec.Command(arguments[0], arguments[1:]...), true, "")
+			reader.expectResult(fmt.Sprintf("os.listdir(%q)", second.mountPoint), "ESTALE")
+			expectOutput(t, exec.Command("umount", second.mountPoint), true, "")
+		})
+	}
 }

@@ -61,7 +61,7 @@ func (fs *fileSystem) getAttributes(request request) error {
 	fs.cache.YieldToExpiration(request.NodeId)
 	var attributes volume.Attributes
 	fetch := func() (_ volume.Attributes, err error) {
-		attributes, err = fs.backend.GetPermissions(request.getReadContext(), request.id)
+		attributes, err = fs.fetchPermissions(request)
 		if attributes.IsPathOnly && !request.isPermissionCheck(sleepTimeout) {
 			attributes, err = fs.backend.GetAttributes(uninterruptible, request.id)
 		}

@@ -27,6 +27,8 @@ type fileSystem struct {
 	logger  *slog.Logger
 	// refusalLogs limits the warnings about failed page reads.
 	refusalLogs rate.Sometimes
+	// rootLogs reports errRootReplaced once.
+	rootLogs rate.Sometimes
 	// allowsUntraceableCallers is Mount.AllowsUntraceableCallers. Without it, no open or change by thread 0 reaches a handler.
 	allowsUntraceableCallers bool
 	untraceableLogs          rate.Sometimes

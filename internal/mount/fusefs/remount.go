@@ -163,6 +163,7 @@ func (mount *Mount) activateInherited() {
 			mount.device.RetainRoot()
 		}
 	})
+	mount.cache.InvalidateInheritedRoot()
 	mount.cache.ResumePages()
 	mount.cache.ResumeTimeouts()
 }

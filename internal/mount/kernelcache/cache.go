@@ -36,6 +36,8 @@ type Cache struct {
 	logger  *slog.Logger
 	// rootNodeID is the kernel's name for the directory that the mount shows.
 	rootNodeID uint64
+	// rootAncestors has the arguments of AddRootAncestor as keys.
+	rootAncestors sync.Map
 	// prober is nil before SetNameProber.
 	prober NameProber
 	// watchdog is nil if no process watches this one.

@@ -71,7 +71,7 @@ func (grant *Grant) AddInode(directoryNodeID uint64, attributes *volume.Attribut
 
 // AddAttributes records that the reply carries the attributes of nodeID, and returns their timeout. It can raise their link count.
 func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) (timeout time.Duration) {
-	if attributes.IsSealed && !fragment.IsSealedRoot(attributes.ID) {
+	if attributes.IsSealed && !fragment.IsSealedRoot(attributes.ID) && nodeID != grant.cache.rootNodeID {
 		return UnlimitedTimeout
 	}
 	var overtaken *pendingUnlink

@@ -26,6 +26,7 @@ func (cache *Cache) InvalidateFragments(fragments []uint64) {
 		if fragment.IsSealed(id) && !fragment.IsSealedRoot(id) {
 			continue
 		}
+		cache.invalidateRootBelow(id)
 		cache.rejectGrants(cache.getStripe(id))
 		for _, nodeID := range cache.listNodeIDs(id) {
 			cache.invalidateNode(nodeID, &waits)
@@ -74,6 +75,7 @@ func (cache *Cache) InvalidateShard(shard uint32) {
 // so it sends only notifications that need none. BeginWrite and the kernel handle changed bytes.
 func (cache *Cache) PrepareMutation(fragments []uint64, names []volume.Name) {
 	for _, id := range fragments {
+		cache.invalidateRootBelow(id)
 		cache.rejectGrants(cache.getStripe(id))
 		for _, nodeID := range cache.listNodeIDs(id) {
 			cache.invalidateAttributes(nodeID)
@@ -101,6 +103,11 @@ func (cache *Cache) invalidateMatching(matches func(id uint64) bool) {
 	fragments := cache.selectNodeIDs(matches)
 	for index, nodeID := range fragments {
 		fragments[index] = cache.GetFragmentID(nodeID)
+	}
+	for id := range cache.rootAncestors.Range {
+		if matches(id.(uint64)) {
+			cache.invalidateRootBelow(id.(uint64))
+		}
 	}
 	cache.InvalidateFragments(fragments)
 }
