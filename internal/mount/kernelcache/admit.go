@@ -118,7 +118,7 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 			pages, hasUsers, areLookupsLeased = &node.pages, node.pages.userCount > 0, node.pages.size.areLookupsLeased
 			hasStorers = pages.storerCount > 0
 			isCovered = hasUsers && cache.extendCover(file, pages, getLeaseExpiry(attributes), grant.invalidationCount)
-			if use == SizeToKernel && pages.revocationCount == 1 && pages.waitingCount == 1 && pages.hasGrace() {
+			if use == SizeToKernel && pages.revocationCount == 1 && pages.waitingCount == 1 && cache.hasGrace(pages) {
 				isCovered = true // The recall waits for the READ that needs this lookup.
 			}
 			needsSize := use == SizeToKernel || use == SizeFromKernel && (hasUsers && !isCovered || pages.kernel.MayExceed(attributes.Size))

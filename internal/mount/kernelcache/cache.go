@@ -62,6 +62,7 @@ type Cache struct {
 	leaseChecks  leaseChecks
 	dentries     dentryTable
 	slots        optionalSlots
+	budget       pageBudget
 	stripes      [1 << stripeBits]stripe
 }
 
@@ -130,7 +131,7 @@ func (moment instant) getRemainingTime() time.Duration { return time.Duration(mo
 
 // New returns the record of a new mount, whose kernel has only the root.
 func New(kernel Notifier, logger *slog.Logger) *Cache {
-	cache := &Cache{kernel: kernel, logger: logger, slots: newOptionalSlots()}
+	cache := &Cache{kernel: kernel, logger: logger, slots: newOptionalSlots(), budget: pageBudget{limit: defaultPageLimit}}
 	cache.lookupStates, _ = lru.New[uint32, lookupState](maxLookupStateCount) // It fails only for a size below 1.
 	cache.SetRoot(fragment.RootID, fuse.FUSE_ROOT_ID)
 	return cache

@@ -73,7 +73,7 @@ func (cache *Cache) extendCover(file uint64, pages *pageState, expiry clock.Inst
 	if expiry.Sub(now) <= expiryMargin || pages.revocationCount > 0 || pages.recallCount > invalidationCount || cache.drainPhase.Load() >= drainPages {
 		return false
 	}
-	usableExpiry := pages.getUsableExpiry(max(pages.expiry, expiry))
+	usableExpiry := cache.getUsableExpiry(pages, max(pages.expiry, expiry))
 	if usableExpiry.Sub(now) <= expiryMargin || pages.userCount > 0 && !cache.armWatchdog(file, pages, usableExpiry) {
 		return false
 	}
@@ -147,8 +147,8 @@ func (cache *Cache) revokeFile(file uint64) {
 }
 
 // hasGrace reports whether the revoked lease lasts long enough for a revocation to wait.
-func (pages *pageState) hasGrace() bool {
-	return pages.recalledExpiry.Sub(getLeaseTime()) > expiryMargin
+func (cache *Cache) hasGrace(pages *pageState) bool {
+	return pages.recalledExpiry.Sub(getLeaseTime()) > expiryMargin+cache.getDropDuration(pages)
 }
 
 // revokeIfUncovered revokes a file that has users and no lease.

@@ -16,6 +16,7 @@
 //   - No request waits for a name's timeout, although it may hold the lock that an expiration needs (admission.go).
 //   - An open file has pages, or a size below SizeMarker, only under a lease (cover.go). A closed file keeps
 //     both, and its next open compares them with the attributes.
+//   - The open files have only as many pages as the kernel can drop before their leases end (pagebudget.go).
 //   - A file that is open for reading and writing gets pages only under the write lease (stores.go).
 //   - If this process is paused or dies, the watchdog revokes each open file before its lease ends (watchdog.go).
 //   - The kernel's file size is raised before a GETATTR reports a larger one, unless the kernel must

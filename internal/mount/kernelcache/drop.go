@@ -68,9 +68,12 @@ func (cache *Cache) dropRange(file uint64, dropped byteRange) {
 
 // beginWholeDrop precedes a drop of all pages of file, and finish follows it.
 func (cache *Cache) beginWholeDrop(file uint64) (finish func()) {
-	var dropNumber uint64
+	var dropNumber, byteCount uint64
 	var isLarge bool
-	cache.updateNode(file, func(node *node) { dropNumber, isLarge = node.pages.origins.beginDrop(), node.pages.hasLargeMapping() })
+	cache.updateNode(file, func(node *node) {
+		dropNumber, isLarge = node.pages.origins.beginDrop(), node.pages.hasLargeMapping()
+		byteCount = cache.budget.beginDrop(&node.pages.filled)
+	})
 	finished := make(chan struct{})
 	if isLarge {
 		go cache.backend.WriteBackUntil(finished)
@@ -78,6 +81,7 @@ func (cache *Cache) beginWholeDrop(file uint64) (finish func()) {
 	}
 	return func() {
 		close(finished)
+		cache.budget.finishDrop(byteCount)
 		cache.updateNode(file, func(node *node) { node.pages.origins.finishDrop(dropNumber) })
 	}
 }

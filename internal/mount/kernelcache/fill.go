@@ -60,6 +60,7 @@ func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, r
 	if refusal != nil {
 		return 0, refusal
 	}
+	cache.evictPages()
 	for wait.onDemand = sync.OnceFunc(func() { go prefetch() }); ; {
 		length, err := cache.attemptFill(ctx, file, thread, current, func() (int, volume.Attributes, error) { return read(ctx, buffer, offset) }, wait.start)
 		if errors.Is(err, errNotCovered) {
@@ -156,6 +157,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 		if pages.storerCount > 0 {
 			pages.origins.recordFill(filebuffer.PageOrigin{DataVersion: attributes.DataVersion, FilledAt: startedAt}, length)
 		}
+		cache.budget.recordFill(file, &pages.filled, current.byteRange, pages.storerCount > 0)
 		pages.commitFill(current, attributes.Size, thread)
 	})
 	return length, err
@@ -227,6 +229,6 @@ func (cache *Cache) drainFills(file uint64) {
 func (cache *Cache) waitForFills(file uint64) {
 	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
 		isBusy := getNow() < pages.getFillTime().addDuration(minPageLifetime) || slices.ContainsFunc(pages.fills, func(current *fill) bool { return current.isCovered })
-		return isBusy && pages.hasGrace()
+		return isBusy && cache.hasGrace(pages)
 	})
 }

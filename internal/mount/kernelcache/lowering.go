@@ -175,7 +175,7 @@ func (cache *Cache) finishLookups(file uint64) {
 			go cache.startLockWait(file)
 		}
 		pages.isResizeBlocked = isResizing && getNow() > start.addDuration(ReplyMargin)
-		if pages.isFinishingLookups = (len(size.lookups) > 0 && !pages.lacksWriteLease() || isResizing) && pages.hasGrace(); pages.isFinishingLookups {
+		if pages.isFinishingLookups = (len(size.lookups) > 0 && !pages.lacksWriteLease() || isResizing) && cache.hasGrace(pages); pages.isFinishingLookups {
 			pages.wakeFills(0)
 		}
 		return pages.isFinishingLookups

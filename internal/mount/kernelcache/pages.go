@@ -19,6 +19,8 @@ type pageState struct {
 	kernel coherence.File
 	// origins describes the pages that were filled since storerCount was last 0. mmap(2) drops the others before they can receive stores.
 	origins originList
+	// filled is guarded by pageBudget.mutex.
+	filled filledRanges
 	// userCount counts the open handles through which the kernel may use the pages or its file size.
 	userCount int
 	// writerCount counts those that are open for writing, and storerCount those that can back a writable mapping.
@@ -121,7 +123,7 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 		defer grant.addAppender(attributes, kind.IsCreated)
 	}
 	defer grant.publishSizeAtOpen(file, attributes.Size, kind.Opener)
-	var isFinished, isCovered, mustRevoke, mustLower, differsFromImposed bool
+	var isFinished, isCovered, mustRevoke, mustLower, differsFromImposed, exceedsLimit bool
 	pages := cache.updatePages(file, func(node *node) {
 		node.openCount++
 		isContended = attributes.Expiry == 0 || node.contendedUntil != 0 && getNow() < node.contendedUntil
@@ -138,6 +140,7 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 		if pages.countUser(kind, 1); pages.userCount == 1 {
 			pages.expiry = 0
 		}
+		exceedsLimit = pages.kernel.MayHavePages() && !cache.budget.openFile(file, &pages.filled, attributes.Size)
 		isCovered = cache.extendCover(file, pages, getLeaseExpiry(attributes), grant.invalidationCount)
 		if differsFromImposed = pages.size.differsFromImposed(attributes.Size); differsFromImposed {
 			pages.recordLateStore()
@@ -157,6 +160,9 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 			pages.handleEvent(coherence.OpenFinished{})
 		}
 	})
+	if exceedsLimit {
+		cache.DropPages(file)
+	}
 	if differsFromImposed {
 		defer cache.beginSizeChange(file)()
 	}
@@ -202,6 +208,9 @@ func (cache *Cache) Release(file uint64, kind HandleKind) {
 		}
 		if node.pages.userCount == 0 {
 			cache.disarmWatchdog(file, node)
+		}
+		if node.pages.userCount == 0 && node.pages.getFillTime() != 0 {
+			cache.budget.closeFile(&node.pages.filled)
 		}
 		if kind.IsAppending {
 			node.pages.restoration.appenderCount--

@@ -2,6 +2,7 @@ package kernelcache
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/coherence"
@@ -86,6 +87,9 @@ func importNode(exported *pb.KernelNode) *node {
 		sent.skipped, sent.isUnconfirmed, sent.isUnproven = sent.permissions, true, true
 	}
 	imported.pages.kernel, imported.pages.size.isProbed = coherence.ImportFile(coherence.Instant(getNow()), exported.File), exported.HasCapabilityProbe
+	if imported.pages.kernel.MayHavePages() {
+		imported.pages.filled.closedBytes = math.MaxUint64
+	}
 	if len(exported.MissingNames) > 0 {
 		imported.missingNames = map[string]struct{}{}
 	}

@@ -38,12 +38,12 @@ func (pages *pageState) hasLargeMapping() bool {
 	return pages.origins.countFilledBytes() > largeMappingLength
 }
 
-// getUsableExpiry returns the end of the lease with expiry, less the additional time that the dirty pages can need.
-func (pages *pageState) getUsableExpiry(expiry clock.Instant) clock.Instant {
+// getUsableExpiry returns the end of the lease with expiry, less the additional time that the drop of pages can need.
+func (cache *Cache) getUsableExpiry(pages *pageState, expiry clock.Instant) clock.Instant {
 	if pages.hasLargeMapping() {
 		return expiry.Add(-earlyRevocationDuration)
 	}
-	return expiry
+	return expiry.Add(-cache.getDropDuration(pages))
 }
 
 // postponeWatchdog keeps the watchdog out of an early revocation of file until finished is closed, for as long as this process runs
@@ -54,7 +54,7 @@ func (cache *Cache) postponeWatchdog(file uint64, finished <-chan struct{}) {
 			pages := &node.pages
 			postponedExpiry := min(pages.recalledExpiry, getLeaseTime().Add(expiryMargin))
 			isArmed := pages.revocationCount > 0 && pages.userCount > 0 && pages.recalledExpiry != 0
-			if isArmed && postponedExpiry > pages.getUsableExpiry(pages.recalledExpiry) {
+			if isArmed && postponedExpiry > cache.getUsableExpiry(pages, pages.recalledExpiry) {
 				cache.watchdog.Arm(&pages.watchdogSlot, file, postponedExpiry)
 			}
 		})
@@ -115,7 +115,7 @@ func (cache *Cache) recallFile(file uint64, mayBeChanged bool) {
 func (cache *Cache) IsDropUrgent(file uint64) (isUrgent bool) {
 	expiry := cache.backend.GetLeaseExpiry(file)
 	cache.updateNode(file, func(node *node) {
-		isUrgent, expiry = node.pages.recallingCount+node.pages.writeCount > 0, node.pages.getUsableExpiry(expiry)
+		isUrgent, expiry = node.pages.recallingCount+node.pages.writeCount > 0, cache.getUsableExpiry(&node.pages, expiry)
 	})
 	return isUrgent || expiry.Sub(getLeaseTime()) <= expiryMargin
 }

@@ -125,7 +125,7 @@ func (write *Write) PrepareWrite() {
 	deadline := getNow().addDuration(lookupTimeout)
 	cache.waitWhile(file, leaseTimeout, func(current *pageState) bool {
 		size := &current.size
-		if size.pendingLookupCount > 0 && (current.expiry != 0 || current.hasGrace()) && getNow() < deadline {
+		if size.pendingLookupCount > 0 && (current.expiry != 0 || cache.hasGrace(current)) && getNow() < deadline {
 			current.wakeFills(0)
 			return true
 		}

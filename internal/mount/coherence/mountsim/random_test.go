@@ -101,6 +101,15 @@ var workloads = map[string]workload{
 	},
 }
 
+// These variants evict pages at most fills.
+func init() {
+	for _, name := range []string{"readers", "stores", "truncations"} {
+		load := workloads[name]
+		load.pageLimit = kernelmodel.PageSize
+		workloads["evicted-"+name] = load
+	}
+}
+
 // machine is a policy of stalls, and the known issues that those cause.
 type machine struct {
 	stalls     kernelmodel.StallPolicy

@@ -64,6 +64,8 @@ type workload struct {
 	hasLock bool
 	// isUntraceable states that the threads are outside the mount's PID namespace, so that their requests have thread 0.
 	isUntraceable bool
+	// pageLimit, unless it is 0, is the argument of kernelcache.Cache.SetPageLimit.
+	pageLimit uint64
 }
 
 // simulation is one run. The scheduler's mutex guards it.
@@ -142,7 +144,9 @@ func (sim *simulation) openFile(blockCount int) (threads []*kernelmodel.Thread) 
 	}
 	mount := mount{sim.owner}
 	sim.cache = kernelcache.New(mount, slog.Default())
-	sim.cache.SetBackend(mount)
+	if sim.cache.SetBackend(mount); sim.workload.pageLimit != 0 {
+		sim.cache.SetPageLimit(sim.workload.pageLimit)
+	}
 	attributes, grant := sim.owner.buildAttributes(true), sim.cache.BeginGrant()
 	attributes.Expiry = 0
 	grant.AddInode(fragment.RootID, &attributes)
