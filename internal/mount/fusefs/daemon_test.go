@@ -41,6 +41,8 @@ const (
 	waitVariable = "ROAMFS_TEST_WAIT"
 	// cgroupVariable is the directory of the cgroup that it enters.
 	cgroupVariable = "ROAMFS_TEST_CGROUP"
+	// pageLimitVariable sets the limit of pages to testPageLimit.
+	pageLimitVariable = "ROAMFS_TEST_PAGE_LIMIT"
 	// longLeaseVariable makes each lease outlast the test.
 	longLeaseVariable = "ROAMFS_TEST_LONG_LEASE"
 )
@@ -133,6 +135,9 @@ func runDaemon(mountPoint string) error {
 		return err
 	}
 	daemon.backend = &memoryBackend{invalidator: mount.cache, names: map[string]uint64{}, files: map[uint64]*memoryFile{}, leased: map[uint64]bool{}, expiries: map[uint64]clock.Instant{}}
+	if os.Getenv(pageLimitVariable) != "" {
+		mount.cache.SetPageLimit(testPageLimit)
+	}
 	if os.Getenv(longLeaseVariable) != "" {
 		daemon.backend.leaseExtension = time.Minute
 	}

@@ -33,6 +33,33 @@ func TestLargeMappingKeepsItsPages(t *testing.T) {
 	}
 }
 
+const testPageLimit = 8 << 20
+
+func TestMappingsStayWithinThePageLimitAndKeepTheirStores(t *testing.T) {
+	const length, maxCachedLength = 2 * testPageLimit, testPageLimit + 2<<20 // The READ requests in progress exceed it.
+	mount, pageSize := startMount(t, longLeaseVariable+"=1", pageLimitVariable+"=1"), os.Getpagesize()
+	var mappings [][]byte
+	for _, name := range []string{"first", "second"} {
+		mount.callDaemon("WriteFile", RemoteWrite{Name: name, Size: length})
+		mapping := mount.mapForStores(mount.openFile(name, os.O_RDWR), length)
+		checkError(t, unix.Madvise(mapping[:pageSize], unix.MADV_POPULATE_WRITE))
+		mapping[0] = 'S'
+		checkError(t, unix.Madvise(mapping, unix.MADV_POPULATE_READ))
+		mappings = append(mappings, mapping)
+	}
+	countCachedBytes := func() int { return (countCachedPages(t, mappings[0]) + countCachedPages(t, mappings[1])) * pageSize }
+	for deadline := time.Now().Add(hangTimeout); countCachedBytes() > maxCachedLength; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d bytes are cached, expected at most %d", countCachedBytes(), maxCachedLength)
+		}
+	}
+	for index, mapping := range mappings {
+		if checkError(t, unix.Madvise(mapping[:pageSize], unix.MADV_POPULATE_READ)); mapping[0] != 'S' {
+			t.Errorf("mapping %d begins with %q, expected the store", index, mapping[0])
+		}
+	}
+}
+
 func (daemon *Daemon) StartWriteBack(_ bool, _ *bool) error {
 	finished := make(chan struct{})
 	close(finished)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // verifyLocks discovers the loss of the locks that the handle relies on, for a call that reads no inode. It records a loss in the
@@ -81,12 +82,12 @@ func (handle *Handle) RecordLockThread(thread uint32) {
 		locks = append(locks, loss.locks...)
 	}
 	table.confirmed.mutex.Unlock()
-	if len(locks) == 0 {
+	if locks = slices.DeleteFunc(locks, func(lock *pb.Lock) bool { return lock.IsFlock }); len(locks) == 0 {
 		return
 	}
 	process, _ := prefetchSource{handle.volume}.GetProcess(thread)
 	for _, lock := range locks {
-		if !lock.IsFlock && (process == 0 || lock.Pid == process) {
+		if process == 0 || lock.Pid == process {
 			_ = handle.CheckLockOwner(lock.Owner) // The handle keeps the failure.
 		}
 	}
