@@ -2,7 +2,7 @@
 """Run the reproductions of bugs.toml on real processes. Needs root, and smbd and smbclient for the Samba scripts.
 
 Without bug IDs it runs those of the open bugs, as CI does. Such a script may fail only with its symptom.
-ROAMFS and ROAMFS_PREVIOUS (format version 1) name built programs; otherwise they are built.
+ROAMFS and the variables of RELEASE_COMMITS name built programs; otherwise they are built.
 """
 import argparse
 import enum
@@ -19,7 +19,7 @@ from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 SOURCE_DIRECTORY = SCRIPT_DIRECTORY.parent.parent
-FORMAT_1_COMMIT = "b8319d91d855"
+RELEASE_COMMITS = {"ROAMFS_PREVIOUS": "b8319d91d855", "ROAMFS_FORMAT_3": "10fae959", "ROAMFS_FORMAT_4": "e8c9515e"}
 SCRIPT_TIMEOUT_SECONDS = 900
 
 
@@ -36,6 +36,8 @@ class Reproduction:
     command: str
     # symptom matches each FAIL line that the open bug causes. It is None if the script must pass.
     symptom: str | None
+    # is_heavy states that it needs the whole machine, so that the pattern "open" omits it.
+    is_heavy: bool = False
 
 
 def load_reproductions(manifest: dict, known_issues: str) -> list[Reproduction]:
@@ -47,12 +49,14 @@ def load_reproductions(manifest: dict, known_issues: str) -> list[Reproduction]:
     for bug_id, symptoms in open_bugs.items():
         if unknown_commands := set(symptoms) - set(scripts.get(bug_id, [])):
             raise ValueError(f"open bug {bug_id} names commands that [scripts] lacks: {sorted(unknown_commands)}")
-    return [Reproduction(bug_id, command, open_bugs.get(bug_id, {}).get(command)) for bug_id, commands in scripts.items() for command in commands]
+    return [Reproduction(bug_id, command, open_bugs.get(bug_id, {}).get(command), bug_id in manifest.get("heavy", []))
+            for bug_id, commands in scripts.items() for command in commands]
 
 
 def select_reproductions(reproductions: list[Reproduction], patterns: list[str]) -> list[Reproduction]:
     id_pattern = re.compile("|".join(patterns).replace("x", "."))
-    return [candidate for candidate in reproductions if id_pattern.fullmatch(candidate.bug_id) or ("open" in patterns and candidate.symptom is not None)]
+    return [candidate for candidate in reproductions if id_pattern.fullmatch(candidate.bug_id)
+            or (("heavy" if candidate.is_heavy else "open") in patterns and candidate.symptom is not None)]
 
 
 def judge_result(symptom: str | None, exit_status: int, output: str) -> Verdict:
@@ -73,10 +77,10 @@ def build_programs(output_directory: str) -> dict[str, str]:
     return environment
 
 
-def build_previous_program(output_directory: str) -> str:
-    program, source_directory = f"{output_directory}/previous", f"{output_directory}/source"
+def build_previous_program(output_directory: str, commit: str) -> str:
+    program, source_directory = f"{output_directory}/roamfs-{commit}", f"{output_directory}/source-{commit}"
     subprocess.run(["git", "clone", "--quiet", "--no-checkout", SOURCE_DIRECTORY, source_directory], check=True)
-    subprocess.run(["git", "checkout", "--quiet", FORMAT_1_COMMIT], cwd=source_directory, check=True)
+    subprocess.run(["git", "checkout", "--quiet", commit], cwd=source_directory, check=True)
     subprocess.run(["go", "build", "-o", program, "./cmd/roamfs"], cwd=source_directory, check=True)
     return program
 
@@ -101,7 +105,7 @@ def run_reproduction(reproduction: Reproduction, environment: dict[str, str]) ->
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("patterns", nargs="*", default=["open"], help="bug IDs, in which x matches any digit; xxx runs all scripts, and open those of the open bugs")
+    parser.add_argument("patterns", nargs="*", default=["open"], help="bug IDs, in which x matches any digit; xxx runs all scripts, open those of the open bugs, and heavy those of them that need --jobs 1 and that open omits")
     parser.add_argument("--control", action="store_true", help="leave each trigger out; every script must then pass")
     parser.add_argument("--jobs", type=int, default=max(len(os.sched_getaffinity(0)) // 4, 1), help="scripts that run at once")
     arguments = parser.parse_args()
@@ -117,8 +121,9 @@ def main() -> int:
     with tempfile.TemporaryDirectory(prefix="roamfs-bugs-") as directory, ThreadPoolExecutor(arguments.jobs) as executor:
         os.chmod(directory, 0o755)  # Some scripts run the program as another user.
         environment = build_programs(directory)
-        if "ROAMFS_PREVIOUS" not in environment and any("PREVIOUS" in get_script_path(candidate).read_text() for candidate in selected):
-            environment["ROAMFS_PREVIOUS"] = build_previous_program(directory)
+        for variable, commit in RELEASE_COMMITS.items():
+            if variable not in environment and any(variable.removeprefix("ROAMFS_") in get_script_path(candidate).read_text() for candidate in selected):
+                environment[variable] = build_previous_program(directory, commit)
         verdicts = list(executor.map(lambda candidate: run_reproduction(candidate, environment), selected))
     print(", ".join(f"{verdict.value}: {verdicts.count(verdict)}" for verdict in Verdict), f"(Linux {os.uname().release})")
     return int(Verdict.FAILED in verdicts)
