@@ -65,6 +65,11 @@ func TestRootIsUnprivilegedUnderRootSquash(t *testing.T) {
 	for _, script := range []string{"chmod 666 key", "chown 65534 key", "touch mine; chown 0 mine", "rm sticky", "mv sticky open/", "ln key link", "mknod device c 1 3"} {
 		expectOutput(t, squashed.newShellCommand(0, nil, script), false, "not permitted")
 	}
+	// The restore of a user's own file does not need the owner of its directory.
+	expectOutput(t, trusted.newShellCommand(0, nil, "$0 seal team --as team-snapshot; rm team/30"), true, "")
+	expectOutput(t, squashed.newShellCommand(member, []uint32{team}, "$0 restore team-snapshot/30 team"), true, "Restored 1 name")
+	expectOutput(t, trusted.newShellCommand(0, nil, "mkdir -p open/show/shot; chown -R 2001 open/show; $0 quota set open/show/shot --files 10"), true, "")
+	expectOutput(t, trusted.newShellCommand(member, nil, "$0 seal open/show"), false, "has a quota")
 	expectOutput(t, squashed.newShellCommand(member, []uint32{0}, "cat key"), false, "ermission denied")
 	expectOutput(t, squashed.newShellCommand(0, nil, "$0 fsck ."), false, "root squash")
 	expectErrno(t, "truncate", os.Truncate(squashed.getPath("public/f"), 0), syscall.EACCES)

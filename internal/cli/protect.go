@@ -16,6 +16,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 )
 
+// defaultProtectionInterval leaves a snapshot and its copy 5 minutes, for a recovery point of at most 15.
+const defaultProtectionInterval = 10 * time.Minute
+
 // dayDuration is a flag with the syntax of time.ParseDuration, or a whole number of days such as "30d".
 type dayDuration time.Duration
 
@@ -50,9 +53,9 @@ type protectOptions struct {
 }
 
 func newProtectCommand() *cobra.Command {
-	options := protectOptions{parameters: control.ProtectParameters{Interval: 15 * time.Minute, Retention: 24 * time.Hour}}
+	options := protectOptions{parameters: control.ProtectParameters{Interval: defaultProtectionInterval, Retention: 24 * time.Hour}}
 	command := &cobra.Command{
-		Use:   "protect PATH (--into DIRECTORY [--every 15m] [--keep 24h] [--copy-at SITE,...] | --clear)",
+		Use:   "protect PATH (--into DIRECTORY [--every 10m] [--keep 24h] [--copy-at SITE,...] | --clear)",
 		Short: "Have the cluster take, copy and expire snapshots of a directory",
 		Long: `Store a policy in the directory PATH, which replaces its previous one. The nodes of the site that owns
 PATH then take its snapshots, as subdirectories of DIRECTORY whose names sort by time. With --copy-at,
@@ -61,7 +64,7 @@ they survive the loss of any one site. The policy follows both directories throu
 to keep it for good.
 
 You must be root or own PATH, and be able to write DIRECTORY. The snapshots are taken with your rights.`,
-		Example: `  roamfs protect /studio/shots/s010 --every 15m --keep 24h --into /studio/snapshots/s010 --copy-at london
+		Example: `  roamfs protect /studio/shots/s010 --every 10m --keep 24h --into /studio/snapshots/s010 --copy-at london
   roamfs protect /studio/shots/s010 --clear`,
 		Args: cobra.ExactArgs(1),
 		RunE: options.runProtect,

@@ -1,6 +1,8 @@
 package sealedtree
 
 import (
+	"math"
+
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -24,10 +26,10 @@ type baseSnapshot struct {
 type baseNode struct {
 	index int
 	// Without content and packedContent, nothing of the node's bytes is shared.
-	content       []byte
-	packedContent *pb.Slice
-	dataVersion   uint64
-	mtimeNs       int64
+	content           []byte
+	packedContent     *pb.Slice
+	dataVersion, size uint64
+	mtimeNs           int64
 }
 
 // loadBase returns the first usable one of the sealed roots in candidates.
@@ -50,7 +52,7 @@ func indexBase(tree *Tree, home uint32) *baseSnapshot {
 	base := &baseSnapshot{tree: tree, home: home, nodes: map[uint64]baseNode{}, packSites: map[fragment.ExtentID]uint32{}}
 	usedBytes := map[fragment.ExtentID]uint64{}
 	err := tree.visitNodes(func(index int, node *pb.SealedNode) {
-		indexed := baseNode{index: index, dataVersion: node.SourceDataVersion, mtimeNs: node.Inode.MtimeNs}
+		indexed := baseNode{index: index, dataVersion: node.SourceDataVersion, size: node.Inode.Size, mtimeNs: node.Inode.MtimeNs}
 		if isRegular(node.Inode) {
 			indexed.content, indexed.packedContent = node.Content, node.PackedContent
 			base.manifestContentBytes += len(node.Content)
@@ -101,4 +103,17 @@ func (base *baseSnapshot) shareContent(source uint64, node *pb.SealedNode) (isSh
 		node.PackedContent.Extent.Site = base.home
 	}
 	return true
+}
+
+// recordRetained adds to mark the nodes of the base that the walked tree, whose nodes bySource has, lacks or has changed.
+func (base *baseSnapshot) recordRetained(mark *pb.ScheduledSnapshot, bySource map[uint64]*builtNode) {
+	for source, earlier := range base.nodes {
+		current := bySource[source]
+		if current == nil {
+			mark.RetainedFileCount++
+		}
+		if current == nil || current.omission == nil && current.SourceDataVersion != earlier.dataVersion {
+			mark.RetainedBytes = min(mark.RetainedBytes+earlier.size, math.MaxInt64)
+		}
+	}
 }

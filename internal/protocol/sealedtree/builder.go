@@ -199,6 +199,9 @@ func (build *builder) explainRefusal(node *builtNode, errno syscall.Errno) error
 }
 
 func (build *builder) addGrant(node *builtNode, grant *pb.Grant) error {
+	if grant.Inode.Quota != nil && build.options.Caller.GetUid() != 0 {
+		return fmt.Errorf("%q has a quota, which the seal would end, and only root may; take a snapshot instead: %w", build.formatPath(node), syscall.EPERM)
+	}
 	return build.addContentAndNode(node, convertGrant(grant))
 }
 
@@ -270,6 +273,10 @@ func (build *builder) fillNode(node *builtNode, source *pb.SealedNode) error {
 	}
 	if !build.options.IsInPlace && !build.options.isStaged() {
 		removeEntries(node.SealedNode, build.isStagingDirectory)
+	}
+	// The target of the restore has this directory already, so its clone is discarded. With root squash, only the caller can own that.
+	if caller := build.options.Caller; node.selected != nil && caller.GetIsSquashed() && node.Inode.Uid != caller.Uid {
+		node.Inode.Mode, node.Inode.Uid, node.Inode.Gid, node.Inode.Xattrs = syscall.S_IFDIR|ownerAccess, caller.Uid, caller.Gid, nil
 	}
 	node.selected.filterEntries(node.SealedNode)
 	return build.addChildren(node)

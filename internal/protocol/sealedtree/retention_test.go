@@ -3,6 +3,7 @@ package sealedtree
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -48,5 +49,19 @@ func TestExpiryKeepsTheLastSnapshotOfMissingFiles(t *testing.T) {
 	}
 	if actual := step.judgeSnapshots(); !slices.Equal(actual, expected) {
 		t.Errorf("the verdicts are %v, expected %v", actual, expected)
+	}
+}
+
+func TestRetryDelayOfAScheduleGrows(t *testing.T) {
+	step := &scheduleStep{Schedule: &Schedule{snapshotErr: errKeepsChanging}, policy: &pb.Protection{IntervalNs: int64(time.Hour)}}
+	var actual []time.Duration
+	for index := range 7 {
+		if index == 6 {
+			step.snapshotErr = nil
+		}
+		actual = append(actual, step.advanceRetryDelay()/time.Second)
+	}
+	if expected := []time.Duration{5, 10, 20, 40, 60, 60, 5}; !slices.Equal(actual, expected) {
+		t.Errorf("the delays in seconds are %d, expected %d", actual, expected)
 	}
 }

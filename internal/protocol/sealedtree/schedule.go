@@ -63,6 +63,7 @@ type Schedule struct {
 	// snapshotErr is the result of the last attempt to take a snapshot. The next one does not start before nextAttempt.
 	snapshotErr error
 	nextAttempt clock.Instant
+	retryDelay  time.Duration
 	// mayHaveDisplaced is false once the tree's top directory is known to have none of the snapshots.
 	mayHaveDisplaced bool
 	copyProgress     copyProgress
@@ -132,7 +133,7 @@ func (step *scheduleStep) advanceSnapshots() (delay time.Duration, err error) {
 		startedAt := step.cluster.Now()
 		step.snapshotErr = step.takeSnapshot()
 		// A tree that takes longer than its interval occupies the nodes for at most half of the time.
-		step.nextAttempt = step.cluster.Now().Add(max(step.cluster.Now().Sub(startedAt), scheduleRetryDelay))
+		step.nextAttempt = step.cluster.Now().Add(max(step.cluster.Now().Sub(startedAt), step.advanceRetryDelay()))
 		if err := step.readState(); err != nil {
 			return 0, err
 		}
@@ -150,6 +151,16 @@ func (step *scheduleStep) advanceSnapshots() (delay time.Duration, err error) {
 		return CopyPollInterval, nil
 	}
 	return min(step.getSnapshotDelay(), maxStepDelay), nil
+}
+
+// advanceRetryDelay doubles with each consecutive failure, because each attempt uses one of its shard's numbers for sealed trees.
+func (step *scheduleStep) advanceRetryDelay() time.Duration {
+	if step.snapshotErr == nil {
+		step.retryDelay = 0
+		return scheduleRetryDelay
+	}
+	step.retryDelay = max(min(2*step.retryDelay, time.Duration(step.policy.IntervalNs)/2, maxStepDelay), scheduleRetryDelay)
+	return step.retryDelay
 }
 
 // readState reads the policy, both paths and the snapshots, and reports them.

@@ -24,6 +24,7 @@ func (step *scheduleStep) returnDisplacedSnapshots() error {
 			SourceDirectory: step.source, Source: &pb.Entry{Name: name, Child: snapshot.root, FileType: syscall.S_IFDIR},
 			TargetDirectory: step.policy.SnapshotDirectory, Target: &pb.Entry{Name: name},
 			SourceAncestors: listAncestors(step.sourcePath, step.targetPath), TargetAncestors: listAncestors(step.targetPath, step.sourcePath),
+			EntersNoFullQuota: true, // No quota refuses a scheduled snapshot.
 		}
 		if _, err := step.cluster.Mutate(&pb.Mutation{Credentials: step.claimOwnership(snapshot), Kind: &pb.Mutation_Rename{Rename: rename}}); err != nil {
 			return fmt.Errorf("move %q from the tree to the snapshot directory: %w", name, err)

@@ -119,6 +119,9 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 		return nil, err
 	}
 	build.omitUnavailableFiles()
+	if build.mark != nil && build.mark.RemovedSites != nil { // The mark has format version 5.
+		build.packer.base.recordRetained(build.mark, build.bySource)
+	}
 	seal, extents, err := build.storeManifest()
 	if err != nil {
 		return nil, err

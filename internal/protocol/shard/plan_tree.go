@@ -5,6 +5,8 @@ import (
 	"slices"
 	"syscall"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -100,5 +102,5 @@ func hasVersion5Snapshot(mutation *pb.Mutation) bool {
 	publish := mutation.GetPublish()
 	mark := publish.GetSeal().GetScheduled()
 	return mutation.GetUpdate().GetSetGuard() != nil || publish.GetIncompleteSites() != 0 ||
-		mark != nil && (mark.RemovedSites != nil || mark.IsDisplaced || mark.OmissionCauses != 0 || mark.OmissionCount != 0 || len(mark.Omissions) != 0)
+		mark != nil && !proto.Equal(mark, &pb.ScheduledSnapshot{Source: mark.Source, Name: mark.Name, StartTimeNs: mark.StartTimeNs, Order: mark.Order})
 }

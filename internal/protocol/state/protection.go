@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"syscall"
@@ -128,4 +129,17 @@ func (gaps SnapshotGaps) IsWithin(other SnapshotGaps) bool {
 // PrecedesRemoval reports whether the snapshot of mark, which may be nil, is known to precede the removal of a site in the bit set removedSites.
 func PrecedesRemoval(mark *pb.ScheduledSnapshot, removedSites uint32) bool {
 	return mark != nil && mark.RemovedSites != nil && removedSites&^*mark.RemovedSites != 0
+}
+
+// measureSealedRoot returns what is below root, for its usage. A scheduled snapshot with its first name shares the files of its tree, so it
+// counts only what it keeps in addition. It counts nothing if root has set its policy, so that the backup of a show fails no save.
+func measureSealedRoot(root *pb.Inode) Totals {
+	switch mark := root.Seal.GetScheduled(); {
+	case mark == nil || len(root.Links) == 0 || !bytes.Equal(root.Links[0].Name, mark.Name):
+		return GetSealedTotals(root.Seal)
+	case root.Seal.Uid == 0:
+		return Totals{}
+	default:
+		return Totals{ByteCount: int64(min(mark.RetainedBytes, math.MaxInt64)), FileCount: int64(min(mark.RetainedFileCount, fragment.MaxSealedNodeCount))}
+	}
 }

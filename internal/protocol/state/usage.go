@@ -97,7 +97,7 @@ func measureInode(encoded []byte) inodeMeasure {
 	}
 	switch {
 	case fragment.IsSealed(id):
-		measure.totals = GetSealedTotals(decodeRow[pb.Inode](encoded).Seal).Add(Totals{DirectoryCount: 1})
+		measure.totals = measureSealedRoot(decodeRow[pb.Inode](encoded)).Add(Totals{DirectoryCount: 1})
 	case fragment.IsDirectory(id):
 		measure.totals = Totals{DirectoryCount: 1}
 	default:

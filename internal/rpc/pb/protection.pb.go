@@ -224,9 +224,12 @@ type ScheduledSnapshot struct {
 	OmissionCount  uint64      `protobuf:"varint,7,opt,name=omission_count,json=omissionCount,proto3" json:"omission_count,omitempty"`
 	Omissions      []*Omission `protobuf:"bytes,8,rep,name=omissions,proto3" json:"omissions,omitempty"`
 	// is_displaced states that it was published in source, because the owner of the snapshot directory was unreachable.
-	IsDisplaced   bool `protobuf:"varint,9,opt,name=is_displaced,json=isDisplaced,proto3" json:"is_displaced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDisplaced bool `protobuf:"varint,9,opt,name=is_displaced,json=isDisplaced,proto3" json:"is_displaced,omitempty"`
+	// retained_bytes and retained_file_count sum what the previous snapshot has, and this one has replaced or lacks. Quotas count them.
+	RetainedBytes     uint64 `protobuf:"varint,10,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	RetainedFileCount uint64 `protobuf:"varint,11,opt,name=retained_file_count,json=retainedFileCount,proto3" json:"retained_file_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ScheduledSnapshot) Reset() {
@@ -320,6 +323,20 @@ func (x *ScheduledSnapshot) GetIsDisplaced() bool {
 		return x.IsDisplaced
 	}
 	return false
+}
+
+func (x *ScheduledSnapshot) GetRetainedBytes() uint64 {
+	if x != nil {
+		return x.RetainedBytes
+	}
+	return 0
+}
+
+func (x *ScheduledSnapshot) GetRetainedFileCount() uint64 {
+	if x != nil {
+		return x.RetainedFileCount
+	}
+	return 0
 }
 
 // Omission is a name that a scheduled snapshot lacks, with all that is below it.
@@ -594,7 +611,7 @@ const file_protection_proto_rawDesc = "" +
 	"\rSetProtection\x122\n" +
 	"\n" +
 	"protection\x18\x01 \x01(\v2\x12.roamfs.ProtectionR\n" +
-	"protection\"\xd8\x02\n" +
+	"protection\"\xaf\x03\n" +
 	"\x11ScheduledSnapshot\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\"\n" +
@@ -604,7 +621,10 @@ const file_protection_proto_rawDesc = "" +
 	"\x0fomission_causes\x18\x06 \x01(\rR\x0eomissionCauses\x12%\n" +
 	"\x0eomission_count\x18\a \x01(\x04R\romissionCount\x12.\n" +
 	"\tomissions\x18\b \x03(\v2\x10.roamfs.OmissionR\tomissions\x12!\n" +
-	"\fis_displaced\x18\t \x01(\bR\visDisplacedB\x10\n" +
+	"\fis_displaced\x18\t \x01(\bR\visDisplaced\x12%\n" +
+	"\x0eretained_bytes\x18\n" +
+	" \x01(\x04R\rretainedBytes\x12.\n" +
+	"\x13retained_file_count\x18\v \x01(\x04R\x11retainedFileCountB\x10\n" +
 	"\x0e_removed_sites\"K\n" +
 	"\bOmission\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12+\n" +

@@ -74,6 +74,8 @@ func (m *ScheduledSnapshot) CloneVT() *ScheduledSnapshot {
 	r.OmissionCauses = m.OmissionCauses
 	r.OmissionCount = m.OmissionCount
 	r.IsDisplaced = m.IsDisplaced
+	r.RetainedBytes = m.RetainedBytes
+	r.RetainedFileCount = m.RetainedFileCount
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -333,6 +335,16 @@ func (m *ScheduledSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetainedFileCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedFileCount))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.RetainedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedBytes))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IsDisplaced {
 		i--
@@ -694,6 +706,12 @@ func (m *ScheduledSnapshot) SizeVT() (n int) {
 	}
 	if m.IsDisplaced {
 		n += 2
+	}
+	if m.RetainedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedBytes))
+	}
+	if m.RetainedFileCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedFileCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1235,6 +1253,44 @@ func (m *ScheduledSnapshot) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDisplaced = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedBytes", wireType)
+			}
+			m.RetainedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedFileCount", wireType)
+			}
+			m.RetainedFileCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedFileCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2277,6 +2333,44 @@ func (m *ScheduledSnapshot) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDisplaced = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedBytes", wireType)
+			}
+			m.RetainedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedFileCount", wireType)
+			}
+			m.RetainedFileCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedFileCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
