@@ -66,6 +66,7 @@ func TestTrash(t *testing.T) {
 		"files": checkTrashOfFiles, "trees": checkTrashOfTrees, "selection": checkTrashSelection, "rights": checkTrashRights,
 		"exposure": checkTrashExposure, "recreation": checkTrashOfRecreatedDirectories, "group": checkRestoreInheritsGroup,
 		"staging": checkTrashOmitsStagingDirectories, "transactions": checkTrashOmitsTransactionFiles, "merging": checkRestoreExposesNothing,
+		"sealing": checkTrashOutlastsSealing,
 	} {
 		t.Run(name, func(t *testing.T) {
 			local := cluster.GetPath("vancouver-1", name)
@@ -246,6 +247,15 @@ func checkRestoreExposesNothing(t *testing.T, local, _ string) {
 		}
 	}
 	requireScript(t, local, fmt.Sprintf(prepare, 99)+`rm -r shot/work; mkdir -m 700 shot/work; "$0" trash restore shot --since 1h; test -f shot/work/docs/secret`)
+}
+
+func checkTrashOutlastsSealing(t *testing.T, local, remote string) {
+	requireScript(t, local, `mkdir -p oak/textures oak/empty; echo data >oak/textures/bark; rm oak/textures/bark; "$0" seal oak --wait`)
+	expectTrash(t, remote, "oak/textures/bark removed 5")
+	expectTrash(t, remote+"/oak/textures", "bark removed 5")
+	expectScriptFailure(t, remote, 0, `"$0" trash restore . --since 1h`, `"oak" is sealed`)
+	requireScript(t, remote, `"$0" trash restore oak/textures/bark --as copy; test "$(cat copy)" = data
+"$0" unseal oak; mv oak/empty renamed; "$0" trash restore oak --since 1h; test "$(cat oak/textures/bark)" = data; test ! -e oak/empty`)
 }
 
 // checkRestoreInheritsGroup restores as a user outside the group of a set-group-ID directory.

@@ -47,8 +47,11 @@ func (sim *simulation) checkNewEntries(group *group) {
 		}) {
 			sim.reportViolation("the trash entry %v has the records %v, which its name has never had", entry, records)
 		}
-		if sim.counts[entry.Reason.String()]++; entry.Reason != pb.TrashReason_TRASH_REASON_TRUNCATED {
+		if sim.counts[entry.Reason.String()]++; entry.Reason == pb.TrashReason_TRASH_REASON_REMOVED || entry.Reason == pb.TrashReason_TRASH_REASON_REPLACED {
 			trash.entryCounts[inode.Id]++
+		}
+		if entry.LinkedContent != nil {
+			sim.counts["linked content"]++
 		}
 		if entry.ForeignSites != 0 {
 			sim.counts["trash entry with a foreign extent"]++
@@ -107,7 +110,7 @@ func (sim *simulation) checkTrashCounts() {
 	sim.waitForNoError(quiescenceTimeout, func() (err error) {
 		for _, site := range sim.sites {
 			for _, group := range site.groups {
-				for _, table := range []byte("DKSTXY") {
+				for _, table := range []byte("DKSTVXY") {
 					group.rows.Scan([]byte{table}, nil, func(key, _ []byte) bool {
 						err = fmt.Errorf("shard %d of site %d keeps the trash row %q", group.shard, site.number, key)
 						return false
@@ -230,7 +233,7 @@ func TestRandomTrashAndClones(t *testing.T) {
 		}
 		return nil
 	})
-	for _, name := range []string{"TRASH_REASON_REMOVED", "TRASH_REASON_TRUNCATED", "shared extent", "shared inline content"} {
+	for _, name := range []string{"TRASH_REASON_REMOVED", "TRASH_REASON_TRUNCATED", "shared extent", "shared inline content", "linked content"} {
 		if t.Logf("%s: %d", name, counts[name]); counts[name] == 0 {
 			t.Errorf("the runs have had no %s", name)
 		}

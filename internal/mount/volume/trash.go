@@ -42,6 +42,10 @@ func FormatTrashID(entry *pb.TrashEntry) string {
 	return fmt.Sprintf("%d.%d.%d", entry.Key.Site, fragment.GetShard(entry.Inode.Id), entry.Key.Number)
 }
 
+func isSealedEntry(entry *pb.TrashEntry) bool {
+	return entry.Reason == pb.TrashReason_TRASH_REASON_SEALED
+}
+
 // trashSearch finds the entries that one caller could have read.
 type trashSearch struct {
 	*trashIndex
@@ -201,7 +205,7 @@ func (search *trashSearch) listItems(ctx context.Context, directories map[uint64
 		removed := map[uint64]trashDirectory{}
 		for _, entry := range entries {
 			parent := directories[entry.Link.Directory]
-			if !entry.IsDiscarded && search.couldRead(entry) && (parent.isListable || entry.Inode.Uid == search.caller.GetUid()) {
+			if !entry.IsDiscarded && !isSealedEntry(entry) && search.couldRead(entry) && (parent.isListable || entry.Inode.Uid == search.caller.GetUid()) {
 				items = append(items, TrashItem{entry, path.Join(parent.path, string(entry.Link.Name))})
 			}
 			if fragment.IsDirectory(entry.Inode.Id) && search.couldSearch(entry) {

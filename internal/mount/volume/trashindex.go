@@ -43,6 +43,8 @@ type trashIndex struct {
 	refusal error
 	// forgottenTimeNs is the latest TrashReply.forgotten_time_ns.
 	forgottenTimeNs int64
+	// siteTimeNs is the earliest TrashReply.time_ns of the mount's site, or 0. The entries have the times of the nodes, not of this machine.
+	siteTimeNs int64
 }
 
 func (volume *Volume) callTrash(ctx context.Context, address trashShard, request *pb.TrashRequest) (*pb.TrashReply, error) {
@@ -66,6 +68,9 @@ func (volume *Volume) loadTrashIndex(ctx context.Context) (*trashIndex, error) {
 			reply, err := volume.callTrash(ctx, address, &pb.TrashRequest{Kind: &pb.TrashRequest_ListDirectories{ListDirectories: after}})
 			index.mutex.Lock()
 			index.forgottenTimeNs = max(index.forgottenTimeNs, reply.GetForgottenTimeNs())
+			if timeNs := reply.GetTimeNs(); timeNs != 0 && address.site == volume.GetSite() {
+				index.siteTimeNs = min(cmp.Or(index.siteTimeNs, timeNs), timeNs)
+			}
 			for _, after = range reply.GetDirectories() {
 				index.shards[after] = append(index.shards[after], address)
 			}
@@ -126,8 +131,24 @@ func (index *trashIndex) listEntries(ctx context.Context, directories []uint64, 
 		}
 		return nil
 	})
+	correctEntryTimes(entries)
 	slices.SortFunc(entries, compareTrashEntries)
 	return entries, err
+}
+
+// correctEntryTimes gives no entry an earlier time than the previous one of its name in its shard, whose clock may have been set back.
+func correctEntryTimes(entries []*pb.TrashEntry) {
+	type series struct {
+		trashShard
+		Name
+	}
+	slices.SortFunc(entries, func(a, b *pb.TrashEntry) int { return cmp.Compare(a.Key.Number, b.Key.Number) })
+	latestTimes := map[series]int64{}
+	for _, entry := range entries {
+		key := series{trashShard{entry.Key.Site, fragment.GetShard(entry.Inode.Id)}, Name{entry.Link.Directory, string(entry.Link.Name)}}
+		entry.TimeNs = max(entry.TimeNs, latestTimes[key])
+		latestTimes[key] = entry.TimeNs
+	}
 }
 
 func compareTrashEntries(a, b *pb.TrashEntry) int {

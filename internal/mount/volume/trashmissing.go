@@ -19,6 +19,7 @@ import (
 const (
 	maxMissingCount = 1000
 	causeDiscarded  = "was discarded for lack of space"
+	causeSealed     = "is sealed, so the names that were removed from it before need --as"
 	causeExposed    = "was in a directory that admitted fewer users; --as restores it to a path of your choice"
 )
 

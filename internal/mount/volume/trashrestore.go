@@ -102,7 +102,7 @@ func (volume *Volume) RestoreTrash(ctx context.Context, caller *pb.Credentials, 
 		return TrashRestoreResult{}, err
 	}
 	restorer := &trashRestorer{
-		trashSearch: search, request: request, minTimeNs: clock.GetWallTime().Add(-request.Since).UnixNano(),
+		trashSearch: search, request: request, minTimeNs: cmp.Or(search.siteTimeNs, clock.GetWallTime().UnixNano()) - int64(request.Since),
 		children: map[uint64]map[string]*pb.TrashEntry{}, predecessors: map[uint64][]uint64{}, gaps: map[uint64][]string{},
 		isTop: map[uint64]bool{}, files: map[[2]uint64]func() (uint64, error){},
 	}
@@ -146,6 +146,9 @@ func (restorer *trashRestorer) planEntry(ctx context.Context) ([]*restoredName, 
 	entries = slices.DeleteFunc(entries, func(entry *pb.TrashEntry) bool {
 		return request.EntryID != "" && FormatTrashID(entry) != request.EntryID
 	})
+	for len(entries) > 0 && isSealedEntry(entries[len(entries)-1]) && request.Since == 0 {
+		entries = entries[:len(entries)-1]
+	}
 	switch {
 	case restorer.refusal != nil && (request.EntryID == "" || len(entries) == 0):
 		return nil, fmt.Errorf("the entry may be where no answer comes from: %w", restorer.refusal)
@@ -241,7 +244,8 @@ func (restorer *trashRestorer) loadChildren(ctx context.Context, directories []u
 		restorer.checkRemovalRuns(successors, entries)
 		removals := map[Name][]*pb.TrashEntry{}
 		for _, entry := range entries {
-			if entry.Reason == pb.TrashReason_TRASH_REASON_REMOVED && !sealedtree.IsRemovedStagingDirectory(entry) {
+			isRemoval := entry.Reason == pb.TrashReason_TRASH_REASON_REMOVED || isSealedEntry(entry) && restorer.request.Since != 0
+			if isRemoval && !sealedtree.IsRemovedStagingDirectory(entry) {
 				name := Name{successors[entry.Link.Directory], string(entry.Link.Name)}
 				restorer.children[name.Directory][name.Name], removals[name] = entry, append(removals[name], entry)
 			}
@@ -292,6 +296,8 @@ func (restorer *trashRestorer) selectChildren(children map[string]*pb.TrashEntry
 	isTransactionFile := listTransactionFiles(children)
 	for name, entry := range children {
 		switch {
+		case isSealedEntry(entry) && (!restorer.isSelected(entry.Remover, entry.TimeNs) || !restorer.couldRead(entry)):
+			delete(children, name)
 		case !restorer.isSelected(entry.Remover, entry.TimeNs) || isTransactionFile[name]:
 			restorer.result.UnselectedCount++
 			delete(children, name)
@@ -305,12 +311,28 @@ func (restorer *trashRestorer) selectChildren(children map[string]*pb.TrashEntry
 	return directoryNames
 }
 
+// leadsToRemoval is false for the entry of a sealed directory below which nothing is selected.
+func (restorer *trashRestorer) leadsToRemoval(entry *pb.TrashEntry) bool {
+	if !isSealedEntry(entry) || len(restorer.gaps[entry.Inode.Id]) > 0 {
+		return true
+	}
+	for _, child := range restorer.children[entry.Inode.Id] {
+		if restorer.leadsToRemoval(child) {
+			return true
+		}
+	}
+	return false
+}
+
 // listChildren returns the selected entries of the directory source, for the directory target, and reports its gaps. parent is restoredName.parent.
 func (restorer *trashRestorer) listChildren(source, target uint64, directoryPath string, parent *pb.Inode) (names []*restoredName) {
 	for _, cause := range restorer.gaps[source] {
 		restorer.addMissingName(directoryPath, cause)
 	}
 	for name, entry := range restorer.children[source] {
+		if !restorer.leadsToRemoval(entry) {
+			continue
+		}
 		names = append(names, &restoredName{entry: entry, Name: Name{target, name}, path: path.Join(directoryPath, name), mayExist: parent == nil, parent: parent})
 	}
 	return names
@@ -362,6 +384,9 @@ func (restorer *trashRestorer) restoreName(ctx context.Context, name *restoredNa
 		existing = found.Attributes
 		isMergeable := fragment.IsDirectory(name.entry.Inode.Id) && fragment.IsDirectory(existing.ID) && !existing.IsSealed &&
 			permission.IsGranted(restorer.caller, permission.Search, existing.GetPermissions())
+		if existing.IsSealed && isSealedEntry(name.entry) {
+			restorer.addMissingName(name.path, causeSealed)
+		}
 		if err != nil || existing.ID != 0 && !isMergeable {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -58,6 +59,9 @@ func (watcher *draftWatcher) thawDraft(draft uint64) (failure *pb.Reply) {
 	defer watcher.thawLocks.Lock(watcher.scheduler, draft)()
 	for ids := watcher.view.ListFrozen(draft, maxTreeBatchLength); len(ids) > 0; ids = watcher.view.ListFrozen(draft, maxTreeBatchLength) {
 		thaw := &pb.ThawFragments{Draft: draft, IsSealed: reply.Tree.GetIsSealed(), Fragments: ids}
+		if thaw.IsSealed && watcher.IsFormatActive(format.Version5) {
+			thaw.TrashRetentionNs, thaw.TimeNs = watcher.getTrashRetentionNs(), watcher.env.GetWallTime()
+		}
 		watcher.proposeCommand(&pb.Command{Kind: &pb.Command_ThawFragments{ThawFragments: thaw}})
 	}
 	return nil

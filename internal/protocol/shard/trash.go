@@ -83,6 +83,7 @@ func (trash *trashManager) serveLocalRequest(request *pb.TrashRequest) *pb.Reply
 		if failure := trash.waitForRemovals(); failure != nil {
 			return failure
 		}
+		reply.TimeNs = trash.env.GetWallTime()
 		reply.Directories = trash.view.ListTrashDirectories(min(kind.ListDirectories, math.MaxUint64-1), maxListedTrashDirectories)
 		reply.HasMore, reply.ForgottenTimeNs = len(reply.Directories) == maxListedTrashDirectories, trash.view.GetForgottenTrashTime()
 	case *pb.TrashRequest_ListEntries:

@@ -13,7 +13,7 @@ import (
 
 // startAnnouncements tells the sites that do not know whether the trash is empty.
 func (trash *trashManager) startAnnouncements() {
-	lastNumber, isEmpty := trash.view.GetLastTrashNumber(), trash.view.IsTrashEmpty()
+	lastNumber, isEmpty := trash.view.GetLastRestorableNumber(), trash.view.IsTrashEmpty()
 	if lastNumber == 0 || !trash.IsFormatActive(format.Version5) {
 		return
 	}

@@ -126,9 +126,10 @@ func (index *candidateIndex) addEntry(view state.View, entry *pb.TrashEntry) {
 	hasContent := !entry.IsDiscarded && entry.Inode.Size > 0 && !fragment.IsDirectory(entry.Inode.Id)
 	user.records = append(user.records, candidateRecord{number: entry.Key.Number, hasExtents: entry.ExtentBytes > 0, hasContent: hasContent})
 	if number := index.newestNumbers[nameHash]; number != 0 {
-		if previous := view.GetTrashRow(number); previous.Link.Directory == entry.Link.Directory && bytes.Equal(previous.Link.Name, entry.Link.Name) {
+		if previous := view.GetTrashRow(number); entry.Reason != pb.TrashReason_TRASH_REASON_SEALED &&
+			previous.Link.Directory == entry.Link.Directory && bytes.Equal(previous.Link.Name, entry.Link.Name) {
 			previousUser := index.users[previous.Uid]
-			previousUser.records[previousUser.findRecord(number)].isSuperseded = true
+			previousUser.records[previousUser.findRecord(number)].isSuperseded = !fragment.IsDirectory(previous.Inode.Id) // Other entries are below a directory.
 		}
 	}
 	index.newestNumbers[nameHash], index.lastNumber = entry.Key.Number, entry.Key.Number

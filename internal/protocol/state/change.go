@@ -33,6 +33,8 @@ type change struct {
 	unreferenced []*pb.ExtentClaim
 	// trashEntryCount counts the entries that writes will add.
 	trashEntryCount uint64
+	// linkedContents has those that writes will store, by key.
+	linkedContents map[string]*pb.LinkedContent
 	// changedEntries becomes Result.ChangedEntries.
 	changedEntries []*pb.ChildLink
 }

@@ -163,6 +163,8 @@ func (state *machine) thawFragments(command *pb.ThawFragments) *Result {
 		}
 		if inode.Freeze.IsRetired = command.IsSealed && inode.Freeze.IsFinal; !inode.Freeze.IsRetired {
 			inode.Freeze = nil
+		} else {
+			state.addSealedEntry(inode, command)
 		}
 		state.store.Set(makeInodeKey(inode.Id), Encode(inode))
 	}

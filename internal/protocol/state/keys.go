@@ -51,6 +51,7 @@ const (
 	tableTrashContent = 'K' // entry -> TrashContent, unless that is empty
 	tableTrashSharing = 'S' // file -> entry: its inline content is the rowContent of that file
 	tableTrash        = 'T' // entry -> TrashEntry
+	tableLinkedTrash  = 'V' // file, epoch, data version -> LinkedContent
 	tableTrashExtent  = 'X' // extent at this site, entry
 	tableForeignTrash = 'Y' // entry: it has an extent at another site
 )
@@ -96,6 +97,8 @@ const (
 	counterForgottenTrashTime
 	// counterPeerTrash has the result of encodePeerTrash for each other site.
 	counterPeerTrash
+	// counterTrailingSealedEntries counts the entries with TRASH_REASON_SEALED after the last other one.
+	counterTrailingSealedEntries
 )
 
 // counterFormat holds the result of View.GetFormat, unless that is format.Baseline.

@@ -89,15 +89,49 @@ func copyAttributes(inode *pb.Inode) *pb.Inode {
 	}).CloneVT()
 }
 
-func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason pb.TrashReason) {
+// addSealedEntry keeps the path of the entries in inode, if that is a directory. Its successor in the sealed tree has another ID.
+func (state *machine) addSealedEntry(inode *pb.Inode, command *pb.ThawFragments) {
+	if command.TrashRetentionNs != 0 && fragment.IsDirectory(inode.Id) && !fragment.IsSealed(inode.Id) && len(inode.Links) > 0 {
+		edit := &change{state: state, origin: &pb.Origin{TrashRetentionNs: command.TrashRetentionNs}, timeNs: command.TimeNs}
+		edit.addTrashEntry(inode, inode.Links[0], pb.TrashReason_TRASH_REASON_SEALED)
+		edit.commitWrites()
+	}
+}
+
+// newTrashEntry returns an entry without content.
+func (edit *change) newTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason pb.TrashReason) *pb.TrashEntry {
 	state, caller := edit.state, edit.origin.Credentials
 	edit.trashEntryCount++
 	entry := &pb.TrashEntry{
 		Key: &pb.TrashKey{Site: state.site, Number: state.GetLastTrashNumber() + edit.trashEntryCount}, Link: link, Reason: reason,
-		TimeNs: edit.timeNs, ExpiryTimeNs: edit.timeNs + edit.origin.TrashRetentionNs, Uid: caller.GetUid(), Remover: edit.getRemover(),
+		TimeNs: edit.timeNs, Uid: caller.GetUid(), Remover: edit.getRemover(),
 		Inode: copyAttributes(inode), Directory: copyAttributes(state.getOwnedOrPinned(link.Directory)), LockedFile: caller.GetLockedFile(),
 	}
-	entry.Inode.RemovalRun = inode.RemovalRun.CloneVT()
+	if state.IsFormatActive(format.Version5) {
+		// The change that gave inode this state has made the previous entry of its name, perhaps by a clock that is ahead.
+		entry.TimeNs, entry.Inode.RemovalRun = edit.getChangeTime(inode), inode.RemovalRun.CloneVT()
+		keepOnlyAccessACL(entry.Directory)
+	}
+	entry.ExpiryTimeNs = entry.TimeNs + edit.origin.TrashRetentionNs
+	return entry
+}
+
+// keepOnlyAccessACL removes the other extended attributes of inode, which may be nil.
+func keepOnlyAccessACL(inode *pb.Inode) {
+	if inode != nil {
+		inode.Xattrs = slices.DeleteFunc(inode.Xattrs, func(xattr *pb.Xattr) bool { return string(xattr.Name) != permission.AccessACLXattr })
+	}
+}
+
+func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason pb.TrashReason) {
+	state, entry := edit.state, edit.newTrashEntry(inode, link, reason)
+	// Of the names of a file, the last that is removed or the first that is truncated accounts for its extents.
+	isSharedByName := len(inode.Links) > 1 && (reason != pb.TrashReason_TRASH_REASON_TRUNCATED || link != inode.Links[0])
+	if isSharedByName && edit.reuseLinkedContent(entry, inode) {
+		entry.RowBytes = computeTrashRowBytes(entry)
+		edit.addWrite(func() { state.storeTrashEntry(entry, nil) })
+		return
+	}
 	stored := state.AddSlices(&pb.Inode{Id: inode.Id, Slices: inode.Slices, OmittedSliceCount: inode.OmittedSliceCount})
 	content := &pb.TrashContent{Slices: fragment.ShareSlices(stored.Slices, inode.Id)}
 	// Only an open descriptor can change a file that has lost its last name.
@@ -106,8 +140,6 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 		content.InlineContent = state.GetContent(inode.Id)
 	}
 	extents := fragment.ListReplicatedExtents(content.Slices)
-	// Of the names of a file, the last that is removed or the first that is truncated accounts for its extents.
-	isSharedByName := len(inode.Links) > 1 && (reason != pb.TrashReason_TRASH_REASON_TRUNCATED || link != inode.Links[0])
 	for _, extent := range extents {
 		if extent.Site == state.site {
 			entry.ExtentBytes += uint64(extent.Length)
@@ -123,6 +155,9 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 	}
 	encodedContent := Encode(content) // Earlier writes of the change may replace the inline content.
 	if state.IsFormatActive(format.Version5) {
+		if isSharedByName && entry.ForeignSites == 0 && len(encodedContent) > 0 {
+			edit.addLinkedContent(entry, inode)
+		}
 		entry.TracksReferences = !isSharedByName && entry.ExtentBytes > 0
 		entry.RowBytes = computeTrashRowBytes(entry) + uint64(len(encodedContent)+trashKeyBytes*len(extents))
 		if sharesContent {
@@ -130,17 +165,27 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 		}
 	}
 	edit.addWrite(func() {
-		state.startsTrash = state.startsTrash || state.IsTrashEmpty()
-		number := state.advanceCounter(counterLastTrashEntry, 0, 1)
-		state.store.Set(makeKey(tableTrash, number), Encode(entry))
 		if len(encodedContent) > 0 {
-			state.store.Set(makeKey(tableTrashContent, number), encodedContent)
+			state.store.Set(makeKey(tableTrashContent, entry.Key.Number), encodedContent)
 		}
 		if sharesContent {
-			state.shareContent(inode.Id, number)
+			state.shareContent(inode.Id, entry.Key.Number)
 		}
-		state.indexTrashEntry(entry, extents, true)
+		state.storeTrashEntry(entry, extents)
 	})
+}
+
+// storeTrashEntry stores the next entry, whose own content has extents.
+func (state *machine) storeTrashEntry(entry *pb.TrashEntry, extents []*pb.Extent) {
+	if entry.Reason == pb.TrashReason_TRASH_REASON_SEALED {
+		state.addToCounter(counterTrailingSealedEntries, 1)
+	} else {
+		state.startsTrash = state.startsTrash || state.IsTrashEmpty()
+		state.addToCounter(counterTrailingSealedEntries, -int64(state.getCounter(counterTrailingSealedEntries, 0)))
+	}
+	state.store.Set(makeKey(tableTrash, state.advanceCounter(counterLastTrashEntry, 0, 1)), Encode(entry))
+	state.indexTrashEntry(entry, true)
+	state.indexTrashExtents(entry.Key.Number, extents, true)
 }
 
 func (view View) getOwnedOrPinned(directory uint64) *pb.Inode {
@@ -161,19 +206,23 @@ func makeTrashNamePrefix(link *pb.ParentLink) []byte {
 	return prefix
 }
 
-// indexTrashEntry adds or removes the rows that refer to entry, which has extents.
-func (state *machine) indexTrashEntry(entry *pb.TrashEntry, extents []*pb.Extent, isPresent bool) {
+// indexTrashEntry adds or removes the rows that refer to entry.
+func (state *machine) indexTrashEntry(entry *pb.TrashEntry, isPresent bool) {
 	number := entry.Key.Number
 	state.setFlag(binary.BigEndian.AppendUint64(makeTrashNamePrefix(entry.Link), number), isPresent)
+	if entry.ForeignSites != 0 {
+		state.setFlag(makeKey(tableForeignTrash, number), isPresent)
+	}
+	state.countTrashEntry(entry, isPresent)
+}
+
+// indexTrashExtents adds or removes the rows of extents, which are those of the content with number.
+func (state *machine) indexTrashExtents(number uint64, extents []*pb.Extent, isPresent bool) {
 	for _, extent := range extents {
 		if extent.Site == state.site {
 			state.setFlag(makeKey(tableTrashExtent, extent.Mount, extent.Sequence, number), isPresent)
 		}
 	}
-	if entry.ForeignSites != 0 {
-		state.setFlag(makeKey(tableForeignTrash, number), isPresent)
-	}
-	state.countTrashEntry(entry, isPresent)
 }
 
 // GetTrashRow returns the entry or the tombstone with number, or nil.
@@ -191,7 +240,8 @@ func (view View) GetTrashEntry(number uint64) *pb.TrashEntry {
 
 // GetTrashContent returns the content of an existing entry. It is never nil.
 func (view View) GetTrashContent(number uint64) *pb.TrashContent {
-	content, entry := view.getTrashContentRow(number), view.GetTrashEntry(number)
+	entry := view.GetTrashEntry(number)
+	content := view.getTrashContentRow(cmp.Or(view.getLinkedContent(entry).GetNumber(), number))
 	if view.HasSharedContent(entry) {
 		content.InlineContent = view.GetContent(entry.Inode.Id)
 	}
@@ -271,7 +321,12 @@ func (view View) HasPeerTrash(site uint32) bool {
 	return value != 0 && value%2 == 0
 }
 
-// IsTrashEmpty reports whether the shard has neither an entry nor a tombstone. It reads no row of one.
+// GetLastRestorableNumber is GetLastTrashNumber without the entries of sealed directories.
+func (view View) GetLastRestorableNumber() uint64 {
+	return view.GetLastTrashNumber() - view.getCounter(counterTrailingSealedEntries, 0)
+}
+
+// IsTrashEmpty reports whether the shard has no row up to GetLastRestorableNumber. It reads none.
 func (view View) IsTrashEmpty() bool {
-	return view.getCounter(counterTrashStart, 0) >= view.GetLastTrashNumber()
+	return view.getCounter(counterTrashStart, 0) >= view.GetLastRestorableNumber()
 }

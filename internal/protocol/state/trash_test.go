@@ -74,3 +74,31 @@ func TestTrashBytesFollowLaterReferences(t *testing.T) {
 	changeReferences(&pb.ChangeReferences{Removed: file.ListExtentReferences(extent)[:1]}, 0)
 	changeReferences(&pb.ChangeReferences{Removed: file.ListExtentReferences(extent)}, length)
 }
+
+func TestEntriesOfHardLinksShareOneContent(t *testing.T) {
+	const length, linkCount = 1000, 5
+	file, extent := newWrittenFile(false), &pb.Extent{Sequence: 1, Length: length, Site: 1}
+	commit := makeCommit(file.id, &pb.ContentChange{Size: length, Slices: []*pb.Slice{{Length: length, Extent: extent}}})
+	commit.GetCommitWrite().Release = true
+	expectCode(t, file.applyOperations(commit), pb.Code_CODE_OK)
+	link := &pb.ParentLink{Directory: fragment.RootID, Name: []byte("g")}
+	for range linkCount {
+		for _, change := range []*pb.ChangeLink{{Added: link}, {Removed: link}} {
+			command := file.buildCommand(&pb.Operation{Fragment: file.id, Kind: &pb.Operation_ChangeLink{ChangeLink: change}})
+			command.Format, command.GetExecute().Origin.TrashRetentionNs = format.Version5.Encode(), 1
+			expectCode(t, file.applyCommand(command), pb.Code_CODE_OK)
+		}
+	}
+	for number := range uint64(linkCount + 1) {
+		expectedCount := int(min(linkCount-number, 1))
+		for _, table := range []byte{tableTrashContent, tableLinkedTrash} {
+			if actual := len(file.listIDs(table, 0, linkCount)); actual != expectedCount || file.IsInTrash(extent) != (expectedCount == 1) {
+				t.Fatalf("after %d discards, table %q has %d rows, expected %d", number, table, actual, expectedCount)
+			}
+		}
+		if number < linkCount && len(file.GetTrashContent(linkCount).Slices) != 1 {
+			t.Fatalf("after %d discards, the last entry has lost its slices", number)
+		}
+		file.applyCommand(&pb.Command{Kind: &pb.Command_DiscardTrash{DiscardTrash: &pb.DiscardTrash{Emptied: []uint64{number + 1}}}})
+	}
+}

@@ -1,10 +1,9 @@
 package state
 
 import (
-	"slices"
+	"cmp"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
-	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -68,7 +67,7 @@ func (state *machine) setHolder(reference *pb.Reference, isPresent bool) {
 	})
 	for _, number := range numbers {
 		entry := state.GetTrashEntry(number)
-		if !entry.TracksReferences || entry.Inode.Id != extent.ClaimFile {
+		if !entry.GetTracksReferences() || entry.Inode.Id != extent.ClaimFile {
 			continue
 		}
 		previousBytes := entry.SharedBytes
@@ -102,7 +101,7 @@ func (state *machine) discardTrash(command *pb.DiscardTrash) *Result {
 			state.deleteTrashEntry(entry, result)
 			tombstone := MakeTombstone(entry)
 			state.store.Set(makeKey(tableTrash, number), Encode(tombstone))
-			state.indexTrashEntry(tombstone, nil, true)
+			state.indexTrashEntry(tombstone, true)
 		}
 	}
 	state.addToCounter(counterDiscardedRowBytes, max(0, int64(previousRowBytes-state.GetTrashRowBytes())))
@@ -116,39 +115,44 @@ func (state *machine) discardTrash(command *pb.DiscardTrash) *Result {
 
 // deleteTrashEntry adds entry and its extents to result.
 func (state *machine) deleteTrashEntry(entry *pb.TrashEntry, result *Result) {
-	extents := state.ListTrashExtents(entry)
 	result.DiscardedTrash = append(result.DiscardedTrash, entry)
-	for _, extent := range extents {
-		result.Unreferenced = append(result.Unreferenced, &pb.ExtentClaim{Extent: extent, File: extent.ClaimFile})
+	if number := state.releaseLinkedContent(entry); number != 0 && !entry.IsDiscarded {
+		extents := state.listContentExtents(entry, number)
+		for _, extent := range extents {
+			result.Unreferenced = append(result.Unreferenced, &pb.ExtentClaim{Extent: extent, File: extent.ClaimFile})
+		}
+		state.indexTrashExtents(number, extents, false)
+		state.store.Delete(makeKey(tableTrashContent, number))
 	}
-	state.indexTrashEntry(entry, extents, false)
+	state.indexTrashEntry(entry, false)
 	if state.HasSharedContent(entry) {
 		state.endContentSharing(entry.Inode.Id)
 	}
 	state.store.Delete(makeKey(tableTrash, entry.Key.Number))
-	state.store.Delete(makeKey(tableTrashContent, entry.Key.Number))
 }
 
 // MakeTombstone returns what remains of entry once its content is discarded: its name, and what decides who may see that.
 func MakeTombstone(entry *pb.TrashEntry) *pb.TrashEntry {
 	tombstone := entry.CloneVT()
-	tombstone.IsDiscarded, tombstone.TracksReferences = true, false
+	tombstone.IsDiscarded, tombstone.TracksReferences, tombstone.LinkedContent = true, false, nil
 	tombstone.ExtentBytes, tombstone.SharedBytes, tombstone.ForeignSites, tombstone.Inode.InlineLength = 0, 0, 0, 0
-	for _, inode := range []*pb.Inode{tombstone.Inode, tombstone.Directory} {
-		if inode != nil {
-			inode.Xattrs = slices.DeleteFunc(inode.Xattrs, func(xattr *pb.Xattr) bool { return string(xattr.Name) != permission.AccessACLXattr })
-		}
-	}
+	keepOnlyAccessACL(tombstone.Inode)
+	keepOnlyAccessACL(tombstone.Directory)
 	tombstone.RowBytes = computeTrashRowBytes(tombstone)
 	return tombstone
 }
 
 // ListTrashExtents returns the extents of entry at all sites.
 func (view View) ListTrashExtents(entry *pb.TrashEntry) []*pb.Extent {
+	return view.listContentExtents(entry, cmp.Or(view.getLinkedContent(entry).GetNumber(), entry.Key.Number))
+}
+
+// listContentExtents is ListTrashExtents for an entry whose content has number.
+func (view View) listContentExtents(entry *pb.TrashEntry, number uint64) []*pb.Extent {
 	if entry.ExtentBytes == 0 && entry.ForeignSites == 0 {
 		return nil
 	}
-	return fragment.ListReplicatedExtents(view.getTrashContentRow(entry.Key.Number).Slices)
+	return fragment.ListReplicatedExtents(view.getTrashContentRow(number).Slices)
 }
 
 // GetTrashBytes sums TrashEntry.extent_bytes without TrashEntry.shared_bytes, which a discard may not free.

@@ -314,9 +314,10 @@ type FsckTrashEntry struct {
 	Extents []*Extent              `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
 	Damage  string                 `protobuf:"bytes,4,opt,name=damage,proto3" json:"damage,omitempty"`
 	// An older node omits link and expiry_time_ns.
-	Link          *ParentLink `protobuf:"bytes,460,opt,name=link,proto3" json:"link,omitempty"`
-	ExpiryTimeNs  int64       `protobuf:"fixed64,461,opt,name=expiry_time_ns,json=expiryTimeNs,proto3" json:"expiry_time_ns,omitempty"`
-	IsDiscarded   bool        `protobuf:"varint,462,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
+	Link         *ParentLink `protobuf:"bytes,460,opt,name=link,proto3" json:"link,omitempty"`
+	ExpiryTimeNs int64       `protobuf:"fixed64,461,opt,name=expiry_time_ns,json=expiryTimeNs,proto3" json:"expiry_time_ns,omitempty"`
+	// is_discarded marks a tombstone, and the entry of a sealed directory. Neither can be restored.
+	IsDiscarded   bool `protobuf:"varint,462,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

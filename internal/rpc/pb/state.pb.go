@@ -851,12 +851,15 @@ func (x *FreezeFragments) GetRecordsDirectories() bool {
 
 // ThawFragments ends or retires the freezes of a draft that has been decided.
 type ThawFragments struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Draft         uint64                 `protobuf:"fixed64,1,opt,name=draft,proto3" json:"draft,omitempty"`
-	IsSealed      bool                   `protobuf:"varint,2,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
-	Fragments     []uint64               `protobuf:"fixed64,3,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Draft     uint64                 `protobuf:"fixed64,1,opt,name=draft,proto3" json:"draft,omitempty"`
+	IsSealed  bool                   `protobuf:"varint,2,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	Fragments []uint64               `protobuf:"fixed64,3,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
+	// trash_retention_ns, if not 0, gives each retired directory a TrashEntry with time_ns. Both need format 5.
+	TrashRetentionNs int64 `protobuf:"varint,460,opt,name=trash_retention_ns,json=trashRetentionNs,proto3" json:"trash_retention_ns,omitempty"`
+	TimeNs           int64 `protobuf:"fixed64,461,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ThawFragments) Reset() {
@@ -908,6 +911,20 @@ func (x *ThawFragments) GetFragments() []uint64 {
 		return x.Fragments
 	}
 	return nil
+}
+
+func (x *ThawFragments) GetTrashRetentionNs() int64 {
+	if x != nil {
+		return x.TrashRetentionNs
+	}
+	return 0
+}
+
+func (x *ThawFragments) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
 }
 
 type ChangeReferences struct {
@@ -2260,11 +2277,13 @@ const file_state_proto_rawDesc = "" +
 	"\x0fFreezeFragments\x12,\n" +
 	"\arequest\x18\x01 \x01(\v2\x12.roamfs.FreezeTreeR\arequest\x125\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12/\n" +
-	"\x13records_directories\x18\x03 \x01(\bR\x12recordsDirectories\"`\n" +
+	"\x13records_directories\x18\x03 \x01(\bR\x12recordsDirectories\"\xa9\x01\n" +
 	"\rThawFragments\x12\x14\n" +
 	"\x05draft\x18\x01 \x01(\x06R\x05draft\x12\x1b\n" +
 	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\x12\x1c\n" +
-	"\tfragments\x18\x03 \x03(\x06R\tfragments\"\xb4\x01\n" +
+	"\tfragments\x18\x03 \x03(\x06R\tfragments\x12-\n" +
+	"\x12trash_retention_ns\x18\xcc\x03 \x01(\x03R\x10trashRetentionNs\x12\x18\n" +
+	"\atime_ns\x18\xcd\x03 \x01(\x10R\x06timeNs\"\xb4\x01\n" +
 	"\x10ChangeReferences\x12'\n" +
 	"\x05added\x18\x01 \x03(\v2\x11.roamfs.ReferenceR\x05added\x12\x1d\n" +
 	"\n" +

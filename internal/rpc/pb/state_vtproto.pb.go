@@ -412,6 +412,8 @@ func (m *ThawFragments) CloneVT() *ThawFragments {
 	r := new(ThawFragments)
 	r.Draft = m.Draft
 	r.IsSealed = m.IsSealed
+	r.TrashRetentionNs = m.TrashRetentionNs
+	r.TimeNs = m.TimeNs
 	if rhs := m.Fragments; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1995,6 +1997,21 @@ func (m *ThawFragments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimeNs))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe9
+	}
+	if m.TrashRetentionNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashRetentionNs))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Fragments) > 0 {
 		for iNdEx := len(m.Fragments) - 1; iNdEx >= 0; iNdEx-- {
@@ -3761,6 +3778,12 @@ func (m *ThawFragments) SizeVT() (n int) {
 	}
 	if len(m.Fragments) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Fragments)*8)) + len(m.Fragments)*8
+	}
+	if m.TrashRetentionNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashRetentionNs))
+	}
+	if m.TimeNs != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6239,6 +6262,35 @@ func (m *ThawFragments) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fragments", wireType)
 			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashRetentionNs", wireType)
+			}
+			m.TrashRetentionNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashRetentionNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 461:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeNs", wireType)
+			}
+			m.TimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10978,6 +11030,35 @@ func (m *ThawFragments) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fragments", wireType)
 			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashRetentionNs", wireType)
+			}
+			m.TrashRetentionNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashRetentionNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 461:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeNs", wireType)
+			}
+			m.TimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

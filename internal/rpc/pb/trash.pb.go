@@ -30,6 +30,8 @@ const (
 	// A rename has given the name to another fragment.
 	TrashReason_TRASH_REASON_REPLACED  TrashReason = 1
 	TrashReason_TRASH_REASON_TRUNCATED TrashReason = 2
+	// A sealed tree has replaced the directory. The entry only gives those in it their path. It needs format 5.
+	TrashReason_TRASH_REASON_SEALED TrashReason = 3
 )
 
 // Enum value maps for TrashReason.
@@ -38,11 +40,13 @@ var (
 		0: "TRASH_REASON_REMOVED",
 		1: "TRASH_REASON_REPLACED",
 		2: "TRASH_REASON_TRUNCATED",
+		3: "TRASH_REASON_SEALED",
 	}
 	TrashReason_value = map[string]int32{
 		"TRASH_REASON_REMOVED":   0,
 		"TRASH_REASON_REPLACED":  1,
 		"TRASH_REASON_TRUNCATED": 2,
+		"TRASH_REASON_SEALED":    3,
 	}
 )
 
@@ -155,7 +159,9 @@ type TrashEntry struct {
 	// tracks_references states that shared_bytes follows the references to the extents of its own file.
 	TracksReferences bool `protobuf:"varint,461,opt,name=tracks_references,json=tracksReferences,proto3" json:"tracks_references,omitempty"`
 	// is_discarded marks a tombstone. It has no content, and tells a restore what is missing.
-	IsDiscarded   bool `protobuf:"varint,462,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
+	IsDiscarded bool `protobuf:"varint,462,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
+	// linked_content, if present, is the key of the LinkedContent that it uses.
+	LinkedContent *LinkedContentKey `protobuf:"bytes,463,opt,name=linked_content,json=linkedContent,proto3" json:"linked_content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +308,128 @@ func (x *TrashEntry) GetIsDiscarded() bool {
 	return false
 }
 
+func (x *TrashEntry) GetLinkedContent() *LinkedContentKey {
+	if x != nil {
+		return x.LinkedContent
+	}
+	return nil
+}
+
+// LinkedContentKey identifies the bytes of the file of an entry.
+type LinkedContentKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	DataVersion   uint64                 `protobuf:"varint,2,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkedContentKey) Reset() {
+	*x = LinkedContentKey{}
+	mi := &file_trash_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkedContentKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkedContentKey) ProtoMessage() {}
+
+func (x *LinkedContentKey) ProtoReflect() protoreflect.Message {
+	mi := &file_trash_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkedContentKey.ProtoReflect.Descriptor instead.
+func (*LinkedContentKey) Descriptor() ([]byte, []int) {
+	return file_trash_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LinkedContentKey) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LinkedContentKey) GetDataVersion() uint64 {
+	if x != nil {
+		return x.DataVersion
+	}
+	return 0
+}
+
+// LinkedContent is one TrashContent for the entries of several hard links. It needs format 5.
+type LinkedContent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// number is that of the entry under which the content and its extents are stored. That entry need not exist.
+	Number        uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	EntryCount    uint64 `protobuf:"varint,2,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	ExtentBytes   uint64 `protobuf:"varint,3,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkedContent) Reset() {
+	*x = LinkedContent{}
+	mi := &file_trash_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkedContent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkedContent) ProtoMessage() {}
+
+func (x *LinkedContent) ProtoReflect() protoreflect.Message {
+	mi := &file_trash_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkedContent.ProtoReflect.Descriptor instead.
+func (*LinkedContent) Descriptor() ([]byte, []int) {
+	return file_trash_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LinkedContent) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *LinkedContent) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *LinkedContent) GetExtentBytes() uint64 {
+	if x != nil {
+		return x.ExtentBytes
+	}
+	return 0
+}
+
 type TrashContent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	InlineContent []byte                 `protobuf:"bytes,1,opt,name=inline_content,json=inlineContent,proto3" json:"inline_content,omitempty"`
@@ -313,7 +441,7 @@ type TrashContent struct {
 
 func (x *TrashContent) Reset() {
 	*x = TrashContent{}
-	mi := &file_trash_proto_msgTypes[1]
+	mi := &file_trash_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +453,7 @@ func (x *TrashContent) String() string {
 func (*TrashContent) ProtoMessage() {}
 
 func (x *TrashContent) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[1]
+	mi := &file_trash_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +466,7 @@ func (x *TrashContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashContent.ProtoReflect.Descriptor instead.
 func (*TrashContent) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{1}
+	return file_trash_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TrashContent) GetInlineContent() []byte {
@@ -377,7 +505,7 @@ type TrashRequest struct {
 
 func (x *TrashRequest) Reset() {
 	*x = TrashRequest{}
-	mi := &file_trash_proto_msgTypes[2]
+	mi := &file_trash_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +517,7 @@ func (x *TrashRequest) String() string {
 func (*TrashRequest) ProtoMessage() {}
 
 func (x *TrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[2]
+	mi := &file_trash_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +530,7 @@ func (x *TrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashRequest.ProtoReflect.Descriptor instead.
 func (*TrashRequest) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{2}
+	return file_trash_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TrashRequest) GetSite() uint32 {
@@ -579,7 +707,7 @@ type TrashUsage struct {
 
 func (x *TrashUsage) Reset() {
 	*x = TrashUsage{}
-	mi := &file_trash_proto_msgTypes[3]
+	mi := &file_trash_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +719,7 @@ func (x *TrashUsage) String() string {
 func (*TrashUsage) ProtoMessage() {}
 
 func (x *TrashUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[3]
+	mi := &file_trash_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +732,7 @@ func (x *TrashUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashUsage.ProtoReflect.Descriptor instead.
 func (*TrashUsage) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{3}
+	return file_trash_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TrashUsage) GetUid() uint32 {
@@ -649,7 +777,7 @@ type ListDiscardCandidates struct {
 
 func (x *ListDiscardCandidates) Reset() {
 	*x = ListDiscardCandidates{}
-	mi := &file_trash_proto_msgTypes[4]
+	mi := &file_trash_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +789,7 @@ func (x *ListDiscardCandidates) String() string {
 func (*ListDiscardCandidates) ProtoMessage() {}
 
 func (x *ListDiscardCandidates) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[4]
+	mi := &file_trash_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +802,7 @@ func (x *ListDiscardCandidates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDiscardCandidates.ProtoReflect.Descriptor instead.
 func (*ListDiscardCandidates) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{4}
+	return file_trash_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListDiscardCandidates) GetUid() uint32 {
@@ -732,7 +860,7 @@ type DiscardCandidate struct {
 
 func (x *DiscardCandidate) Reset() {
 	*x = DiscardCandidate{}
-	mi := &file_trash_proto_msgTypes[5]
+	mi := &file_trash_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +872,7 @@ func (x *DiscardCandidate) String() string {
 func (*DiscardCandidate) ProtoMessage() {}
 
 func (x *DiscardCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[5]
+	mi := &file_trash_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +885,7 @@ func (x *DiscardCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCandidate.ProtoReflect.Descriptor instead.
 func (*DiscardCandidate) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{5}
+	return file_trash_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DiscardCandidate) GetNumber() uint64 {
@@ -822,7 +950,7 @@ type ListTrash struct {
 
 func (x *ListTrash) Reset() {
 	*x = ListTrash{}
-	mi := &file_trash_proto_msgTypes[6]
+	mi := &file_trash_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +962,7 @@ func (x *ListTrash) String() string {
 func (*ListTrash) ProtoMessage() {}
 
 func (x *ListTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[6]
+	mi := &file_trash_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +975,7 @@ func (x *ListTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrash.ProtoReflect.Descriptor instead.
 func (*ListTrash) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{6}
+	return file_trash_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListTrash) GetLinks() []*ParentLink {
@@ -887,13 +1015,15 @@ type TrashReply struct {
 	Candidates []*DiscardCandidate `protobuf:"bytes,461,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	// forgotten_time_ns answers list_directories. It is the latest time_ns of a removal that has neither expired nor left a tombstone, or 0.
 	ForgottenTimeNs int64 `protobuf:"fixed64,462,opt,name=forgotten_time_ns,json=forgottenTimeNs,proto3" json:"forgotten_time_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// time_ns answers list_directories too. It is the leader's wall time.
+	TimeNs        int64 `protobuf:"fixed64,463,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrashReply) Reset() {
 	*x = TrashReply{}
-	mi := &file_trash_proto_msgTypes[7]
+	mi := &file_trash_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1035,7 @@ func (x *TrashReply) String() string {
 func (*TrashReply) ProtoMessage() {}
 
 func (x *TrashReply) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[7]
+	mi := &file_trash_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1048,7 @@ func (x *TrashReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashReply.ProtoReflect.Descriptor instead.
 func (*TrashReply) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{7}
+	return file_trash_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TrashReply) GetDirectories() []uint64 {
@@ -991,6 +1121,13 @@ func (x *TrashReply) GetForgottenTimeNs() int64 {
 	return 0
 }
 
+func (x *TrashReply) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
 // DiscardTrash deletes those of the numbered entries that exist.
 type DiscardTrash struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1005,7 +1142,7 @@ type DiscardTrash struct {
 
 func (x *DiscardTrash) Reset() {
 	*x = DiscardTrash{}
-	mi := &file_trash_proto_msgTypes[8]
+	mi := &file_trash_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1154,7 @@ func (x *DiscardTrash) String() string {
 func (*DiscardTrash) ProtoMessage() {}
 
 func (x *DiscardTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[8]
+	mi := &file_trash_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1167,7 @@ func (x *DiscardTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardTrash.ProtoReflect.Descriptor instead.
 func (*DiscardTrash) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{8}
+	return file_trash_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DiscardTrash) GetNumbers() []uint64 {
@@ -1058,7 +1195,7 @@ func (x *DiscardTrash) GetForgotten() []uint64 {
 type PeerTrash struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
-	// last_number is that of the shard's latest entry. With is_empty it orders the announcements.
+	// last_number is that of the shard's latest entry that can be restored. With is_empty it orders the announcements.
 	LastNumber    uint64 `protobuf:"varint,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
 	IsEmpty       bool   `protobuf:"varint,3,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1067,7 +1204,7 @@ type PeerTrash struct {
 
 func (x *PeerTrash) Reset() {
 	*x = PeerTrash{}
-	mi := &file_trash_proto_msgTypes[9]
+	mi := &file_trash_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1216,7 @@ func (x *PeerTrash) String() string {
 func (*PeerTrash) ProtoMessage() {}
 
 func (x *PeerTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[9]
+	mi := &file_trash_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1229,7 @@ func (x *PeerTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerTrash.ProtoReflect.Descriptor instead.
 func (*PeerTrash) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{9}
+	return file_trash_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerTrash) GetSite() uint32 {
@@ -1120,7 +1257,7 @@ var File_trash_proto protoreflect.FileDescriptor
 
 const file_trash_proto_rawDesc = "" +
 	"\n" +
-	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xc0\x04\n" +
+	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\x82\x05\n" +
 	"\n" +
 	"TrashEntry\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.roamfs.TrashKeyR\x03key\x12&\n" +
@@ -1140,7 +1277,16 @@ const file_trash_proto_rawDesc = "" +
 	"lockedFile\x12\x1c\n" +
 	"\trow_bytes\x18\xcc\x03 \x01(\x04R\browBytes\x12,\n" +
 	"\x11tracks_references\x18\xcd\x03 \x01(\bR\x10tracksReferences\x12\"\n" +
-	"\fis_discarded\x18\xce\x03 \x01(\bR\visDiscarded\"\\\n" +
+	"\fis_discarded\x18\xce\x03 \x01(\bR\visDiscarded\x12@\n" +
+	"\x0elinked_content\x18\xcf\x03 \x01(\v2\x18.roamfs.LinkedContentKeyR\rlinkedContent\"K\n" +
+	"\x10LinkedContentKey\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
+	"\fdata_version\x18\x02 \x01(\x04R\vdataVersion\"k\n" +
+	"\rLinkedContent\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1f\n" +
+	"\ventry_count\x18\x02 \x01(\x04R\n" +
+	"entryCount\x12!\n" +
+	"\fextent_bytes\x18\x03 \x01(\x04R\vextentBytes\"\\\n" +
 	"\fTrashContent\x12%\n" +
 	"\x0einline_content\x18\x01 \x01(\fR\rinlineContent\x12%\n" +
 	"\x06slices\x18\x02 \x03(\v2\r.roamfs.SliceR\x06slices\"\xd4\x03\n" +
@@ -1181,7 +1327,7 @@ const file_trash_proto_rawDesc = "" +
 	"\tListTrash\x12(\n" +
 	"\x05links\x18\x01 \x03(\v2\x12.roamfs.ParentLinkR\x05links\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x120\n" +
-	"\x13includes_tombstones\x18\xcc\x03 \x01(\bR\x12includesTombstones\"\x9e\x03\n" +
+	"\x13includes_tombstones\x18\xcc\x03 \x01(\bR\x12includesTombstones\"\xb8\x03\n" +
 	"\n" +
 	"TrashReply\x12 \n" +
 	"\vdirectories\x18\x01 \x03(\x06R\vdirectories\x12,\n" +
@@ -1196,7 +1342,8 @@ const file_trash_proto_rawDesc = "" +
 	"\n" +
 	"candidates\x18\xcd\x03 \x03(\v2\x18.roamfs.DiscardCandidateR\n" +
 	"candidates\x12+\n" +
-	"\x11forgotten_time_ns\x18\xce\x03 \x01(\x10R\x0fforgottenTimeNs\"b\n" +
+	"\x11forgotten_time_ns\x18\xce\x03 \x01(\x10R\x0fforgottenTimeNs\x12\x18\n" +
+	"\atime_ns\x18\xcf\x03 \x01(\x10R\x06timeNs\"b\n" +
 	"\fDiscardTrash\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12\x19\n" +
 	"\aemptied\x18\xcc\x03 \x03(\x04R\aemptied\x12\x1d\n" +
@@ -1205,11 +1352,12 @@ const file_trash_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
 	"lastNumber\x12\x19\n" +
-	"\bis_empty\x18\x03 \x01(\bR\aisEmpty*^\n" +
+	"\bis_empty\x18\x03 \x01(\bR\aisEmpty*w\n" +
 	"\vTrashReason\x12\x18\n" +
 	"\x14TRASH_REASON_REMOVED\x10\x00\x12\x19\n" +
 	"\x15TRASH_REASON_REPLACED\x10\x01\x12\x1a\n" +
-	"\x16TRASH_REASON_TRUNCATED\x10\x02*o\n" +
+	"\x16TRASH_REASON_TRUNCATED\x10\x02\x12\x17\n" +
+	"\x13TRASH_REASON_SEALED\x10\x03*o\n" +
 	"\fDiscardClass\x12\x1c\n" +
 	"\x18DISCARD_CLASS_SUPERSEDED\x10\x00\x12\x1e\n" +
 	"\x1aDISCARD_CLASS_LAST_VERSION\x10\x01\x12!\n" +
@@ -1228,50 +1376,53 @@ func file_trash_proto_rawDescGZIP() []byte {
 }
 
 var file_trash_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_trash_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_trash_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_trash_proto_goTypes = []any{
 	(TrashReason)(0),              // 0: roamfs.TrashReason
 	(DiscardClass)(0),             // 1: roamfs.DiscardClass
 	(*TrashEntry)(nil),            // 2: roamfs.TrashEntry
-	(*TrashContent)(nil),          // 3: roamfs.TrashContent
-	(*TrashRequest)(nil),          // 4: roamfs.TrashRequest
-	(*TrashUsage)(nil),            // 5: roamfs.TrashUsage
-	(*ListDiscardCandidates)(nil), // 6: roamfs.ListDiscardCandidates
-	(*DiscardCandidate)(nil),      // 7: roamfs.DiscardCandidate
-	(*ListTrash)(nil),             // 8: roamfs.ListTrash
-	(*TrashReply)(nil),            // 9: roamfs.TrashReply
-	(*DiscardTrash)(nil),          // 10: roamfs.DiscardTrash
-	(*PeerTrash)(nil),             // 11: roamfs.PeerTrash
-	(*TrashKey)(nil),              // 12: roamfs.TrashKey
-	(*ParentLink)(nil),            // 13: roamfs.ParentLink
-	(*Inode)(nil),                 // 14: roamfs.Inode
-	(*Slice)(nil),                 // 15: roamfs.Slice
-	(*Extent)(nil),                // 16: roamfs.Extent
+	(*LinkedContentKey)(nil),      // 3: roamfs.LinkedContentKey
+	(*LinkedContent)(nil),         // 4: roamfs.LinkedContent
+	(*TrashContent)(nil),          // 5: roamfs.TrashContent
+	(*TrashRequest)(nil),          // 6: roamfs.TrashRequest
+	(*TrashUsage)(nil),            // 7: roamfs.TrashUsage
+	(*ListDiscardCandidates)(nil), // 8: roamfs.ListDiscardCandidates
+	(*DiscardCandidate)(nil),      // 9: roamfs.DiscardCandidate
+	(*ListTrash)(nil),             // 10: roamfs.ListTrash
+	(*TrashReply)(nil),            // 11: roamfs.TrashReply
+	(*DiscardTrash)(nil),          // 12: roamfs.DiscardTrash
+	(*PeerTrash)(nil),             // 13: roamfs.PeerTrash
+	(*TrashKey)(nil),              // 14: roamfs.TrashKey
+	(*ParentLink)(nil),            // 15: roamfs.ParentLink
+	(*Inode)(nil),                 // 16: roamfs.Inode
+	(*Slice)(nil),                 // 17: roamfs.Slice
+	(*Extent)(nil),                // 18: roamfs.Extent
 }
 var file_trash_proto_depIdxs = []int32{
-	12, // 0: roamfs.TrashEntry.key:type_name -> roamfs.TrashKey
-	13, // 1: roamfs.TrashEntry.link:type_name -> roamfs.ParentLink
+	14, // 0: roamfs.TrashEntry.key:type_name -> roamfs.TrashKey
+	15, // 1: roamfs.TrashEntry.link:type_name -> roamfs.ParentLink
 	0,  // 2: roamfs.TrashEntry.reason:type_name -> roamfs.TrashReason
-	14, // 3: roamfs.TrashEntry.inode:type_name -> roamfs.Inode
-	14, // 4: roamfs.TrashEntry.directory:type_name -> roamfs.Inode
-	15, // 5: roamfs.TrashContent.slices:type_name -> roamfs.Slice
-	8,  // 6: roamfs.TrashRequest.list_entries:type_name -> roamfs.ListTrash
-	6,  // 7: roamfs.TrashRequest.list_candidates:type_name -> roamfs.ListDiscardCandidates
-	10, // 8: roamfs.TrashRequest.discard:type_name -> roamfs.DiscardTrash
-	11, // 9: roamfs.TrashRequest.announce:type_name -> roamfs.PeerTrash
-	1,  // 10: roamfs.ListDiscardCandidates.class:type_name -> roamfs.DiscardClass
-	16, // 11: roamfs.DiscardCandidate.extents:type_name -> roamfs.Extent
-	13, // 12: roamfs.ListTrash.links:type_name -> roamfs.ParentLink
-	2,  // 13: roamfs.TrashReply.entries:type_name -> roamfs.TrashEntry
-	3,  // 14: roamfs.TrashReply.content:type_name -> roamfs.TrashContent
-	16, // 15: roamfs.TrashReply.extents:type_name -> roamfs.Extent
-	5,  // 16: roamfs.TrashReply.usage:type_name -> roamfs.TrashUsage
-	7,  // 17: roamfs.TrashReply.candidates:type_name -> roamfs.DiscardCandidate
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 3: roamfs.TrashEntry.inode:type_name -> roamfs.Inode
+	16, // 4: roamfs.TrashEntry.directory:type_name -> roamfs.Inode
+	3,  // 5: roamfs.TrashEntry.linked_content:type_name -> roamfs.LinkedContentKey
+	17, // 6: roamfs.TrashContent.slices:type_name -> roamfs.Slice
+	10, // 7: roamfs.TrashRequest.list_entries:type_name -> roamfs.ListTrash
+	8,  // 8: roamfs.TrashRequest.list_candidates:type_name -> roamfs.ListDiscardCandidates
+	12, // 9: roamfs.TrashRequest.discard:type_name -> roamfs.DiscardTrash
+	13, // 10: roamfs.TrashRequest.announce:type_name -> roamfs.PeerTrash
+	1,  // 11: roamfs.ListDiscardCandidates.class:type_name -> roamfs.DiscardClass
+	18, // 12: roamfs.DiscardCandidate.extents:type_name -> roamfs.Extent
+	15, // 13: roamfs.ListTrash.links:type_name -> roamfs.ParentLink
+	2,  // 14: roamfs.TrashReply.entries:type_name -> roamfs.TrashEntry
+	5,  // 15: roamfs.TrashReply.content:type_name -> roamfs.TrashContent
+	18, // 16: roamfs.TrashReply.extents:type_name -> roamfs.Extent
+	7,  // 17: roamfs.TrashReply.usage:type_name -> roamfs.TrashUsage
+	9,  // 18: roamfs.TrashReply.candidates:type_name -> roamfs.DiscardCandidate
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_trash_proto_init() }
@@ -1280,7 +1431,7 @@ func file_trash_proto_init() {
 		return
 	}
 	file_fragment_proto_init()
-	file_trash_proto_msgTypes[2].OneofWrappers = []any{
+	file_trash_proto_msgTypes[4].OneofWrappers = []any{
 		(*TrashRequest_ListDirectories)(nil),
 		(*TrashRequest_ListEntries)(nil),
 		(*TrashRequest_ReadContent)(nil),
@@ -1297,7 +1448,7 @@ func file_trash_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_trash_proto_rawDesc), len(file_trash_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,7 +20,7 @@ func readTrash(view state.View, after uint64) *pb.FsckPage {
 		content := view.GetTrashContent(entry.Key.Number)
 		record := &pb.FsckTrashEntry{
 			Number: entry.Key.Number, File: entry.Inode.Id, Extents: fragment.ListReplicatedExtents(content.Slices),
-			Link: entry.Link, ExpiryTimeNs: entry.ExpiryTimeNs, IsDiscarded: entry.IsDiscarded,
+			Link: entry.Link, ExpiryTimeNs: entry.ExpiryTimeNs, IsDiscarded: entry.IsDiscarded || entry.Reason == pb.TrashReason_TRASH_REASON_SEALED,
 		}
 		isUnindexed := func(extent *pb.Extent) bool { return extent.Site == entry.Key.Site && !view.IsInTrash(extent) }
 		if len(content.InlineContent) != int(entry.Inode.InlineLength) {
