@@ -10,6 +10,8 @@ Independent testers (models) showed that one failed disk emptied the trash (810)
 `sitemap.CountTrashAsAvailable` gives each node its share of the trash by its extent groups, and of the trash's rows if those are on its data disks. `df`, moves, copies of sealed trees
 and the planner use it. A node measures two levels for itself, its data disks and its metadata disk, and each discard is for a lack on one of them.
 
+The account lacks the bytes that a file's entry shares with that of its copy. So the successor of a repair that is still blocked also tries to free the size of that copy, which an audit decides exactly.
+
 ## What a discard frees
 
 | Option | Why not |

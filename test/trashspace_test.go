@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -111,7 +112,12 @@ func TestRestoreOfPartlyExpiredTreeFails(t *testing.T) {
 	expectScriptFailure(t, root, 0, `"$0" trash restore shot`, `"shot" lacks 1 name`)
 }
 
-func TestFullTrashYieldsToARebuildUnderSaves(t *testing.T) {
+func TestFullTrashYieldsToARebuildUnderSaves(t *testing.T) { checkRebuildWithFullTrash(t, false) }
+
+// The entries of a file and of its copy do not count as free.
+func TestTrashOfCopiesYieldsToARebuild(t *testing.T) { checkRebuildWithFullTrash(t, true) }
+
+func checkRebuildWithFullTrash(t *testing.T, copiesVersions bool) {
 	const nodeCount, capacityMiB, fileLength = 6, 100, 2 << 20
 	topology := buildSmallTrashTopology(nodeCount, capacityMiB)
 	topology.ShardCount, topology.ReplacementTimeout.Duration = 16, 3*time.Second
@@ -122,7 +128,11 @@ func TestFullTrashYieldsToARebuildUnderSaves(t *testing.T) {
 	saveVersion := func() error {
 		version++
 		cluster.ResetHangTimeout()
-		return os.WriteFile(path, generateContent(version, fileLength), 0o644)
+		err := os.WriteFile(path, generateContent(version, fileLength), 0o644)
+		if copiesVersions && err == nil {
+			err = exec.Command("cp", path, path+".copy").Run()
+		}
+		return err
 	}
 	for range nodeCount * capacityMiB << 20 / 3 / fileLength {
 		harness.RequireNoError(t, saveVersion())

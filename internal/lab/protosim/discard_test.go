@@ -1,6 +1,7 @@
 package protosim
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -188,46 +189,68 @@ func (node *discarder) checkCounters() {
 	}
 }
 
-// checkCompleteDiscard empties the trash of an idle site, and compares what that frees with what a selection has found before.
-func (node *discarder) checkCompleteDiscard() {
-	sim, number := node.site.sim, node.site.number
-	var all []discard.Entry
-	var claims []*pb.ExtentClaim
-	var extents []*pb.Extent
-	for _, group := range node.site.groups {
-		for _, entry := range group.view.ListTrashEntries(0, math.MaxInt) {
-			all = append(all, discard.Entry{Shard: group.shard, Number: entry.Key.Number, Class: pb.DiscardClass_DISCARD_CLASS_WITHOUT_CONTENT})
-			extents = append(extents, slices.DeleteFunc(group.view.ListTrashExtents(entry), func(extent *pb.Extent) bool { return extent.Site != number })...)
+// listTrash returns the entries of the node's site, and the extents that the entries of all sites have there.
+func (node *discarder) listTrash() (entries []discard.Entry, extents []*pb.Extent) {
+	for _, site := range node.site.sim.sites {
+		for _, group := range site.groups {
+			for _, entry := range group.view.ListTrashEntries(0, math.MaxInt) {
+				if site == node.site {
+					entries = append(entries, discard.Entry{Shard: group.shard, Number: entry.Key.Number, Class: pb.DiscardClass_DISCARD_CLASS_WITHOUT_CONTENT})
+				}
+				extents = append(extents, slices.DeleteFunc(group.view.ListTrashExtents(entry), func(extent *pb.Extent) bool { return extent.Site != node.site.number })...)
+			}
 		}
 	}
+	return entries, extents
+}
+
+// estimateFreeable returns those of extents that the audits find freeable, and checks that a selection finds them all.
+func (node *discarder) estimateFreeable(extents []*pb.Extent) map[fragment.ExtentID]*pb.Extent {
 	node.onlineMask, node.freeable = math.MaxUint32, map[fragment.ExtentID]*pb.Extent{}
 	node.runTask(func() { node.InspectExtents(extents) })
-	expected, demand := maps.Clone(node.freeable), discard.Demand{HasExtents: true}
-	for _, extent := range expected {
+	freeable, demand := maps.Clone(node.freeable), discard.Demand{HasExtents: true}
+	for _, extent := range freeable {
 		demand.ByteCount += uint64(extent.Length)
 	}
 	node.runTask(func() {
 		if len(node.selectEntries(demand).Entries) == 0 && demand.ByteCount > 0 {
-			sim.reportViolation("ENOSPC with a trash: site %d finds no entries for %v", number, demand)
+			node.site.sim.reportViolation("ENOSPC with a trash: site %d finds no entries for %v", node.site.number, demand)
 		}
 		demand.ByteCount++
 		node.selectEntries(demand)
-		node.CallShards(discard.BuildRequests(all, sim.shardCount))
 	})
-	for _, extent := range extents {
-		if stored := sim.extents.getReplica(number, extent); stored != nil {
-			claims = append(claims, stored.claim)
+	return freeable
+}
+
+// checkCompleteDiscard empties the trash of an idle cluster, and compares what that frees with the estimates.
+func (sim *simulation) checkCompleteDiscard() {
+	entries, extents, expected := map[*site][]discard.Entry{}, map[*site][]*pb.Extent{}, map[*site]map[fragment.ExtentID]*pb.Extent{}
+	for _, site := range sim.sites {
+		entries[site], extents[site] = sim.trash.discarders[site.number].listTrash()
+		expected[site] = sim.trash.discarders[site.number].estimateFreeable(extents[site])
+		// The compaction of a file that uses an extent can free that too.
+		extents[site] = slices.DeleteFunc(extents[site], func(extent *pb.Extent) bool { return sim.trash.discarders[site.number].findUser(extent) != 0 })
+	}
+	for _, site := range sim.sites {
+		node := sim.trash.discarders[site.number]
+		node.runTask(func() { node.CallShards(discard.BuildRequests(entries[site], sim.shardCount)) })
+	}
+	sim.runFor(fragment.OrphanTimeout) // Orphans can have waited for these entries.
+	for _, site := range sim.sites {
+		for _, extent := range extents[site] {
+			if stored := sim.extents.getReplica(site.number, extent); stored != nil {
+				sim.extents.startAudit(site.number, []*pb.ExtentClaim{stored.claim})
+			}
 		}
 	}
-	for _, claim := range claims {
-		sim.extents.startAudit(number, []*pb.ExtentClaim{claim})
-	}
-	sim.runFor(time.Second)
-	for _, extent := range extents {
-		if isFreed := sim.extents.getReplica(number, extent) == nil; isFreed != (expected[fragment.GetExtentID(extent)] != nil) {
-			sim.reportViolation("wrong estimate: the discard of all trash of site %d has freed %v: %t", number, extent, isFreed)
-		} else if isFreed {
-			sim.counts["extent freed as estimated"]++
+	sim.runFor(fragment.RefusalTimeout)
+	for _, site := range sim.sites {
+		for _, extent := range extents[site] {
+			if isFreed := sim.extents.getReplica(site.number, extent) == nil; isFreed != (expected[site][fragment.GetExtentID(extent)] != nil) {
+				sim.reportViolation("wrong estimate: the discard of all trash has freed %v: %t", extent, isFreed)
+			} else if isFreed {
+				sim.counts["extent freed as estimated"]++
+			}
 		}
 	}
 }
@@ -261,9 +284,8 @@ func runDiscards(sim *simulation, load *workload, selected profile) {
 	sim.checkTrashAnnouncements()
 	for _, site := range sim.sites {
 		sim.trash.discarders[site.number].checkCounters()
-		sim.trash.discarders[site.number].checkCompleteDiscard()
-		sim.runFor(fragment.OrphanTimeout) // Other sites' files can have waited for these entries.
 	}
+	sim.checkCompleteDiscard()
 	sim.checkTrashAnnouncements()
 }
 
@@ -298,4 +320,42 @@ func TestRandomDiscards(t *testing.T) {
 			t.Errorf("the runs have had no %s", name)
 		}
 	}
+}
+
+// The files are removed at site 2 while their extents are still at site 1.
+func TestFullSiteDiscardsEntriesOfAnotherSite(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		user, file := started.mounts[0], started.sourceFile
+		user.runTask(func() {
+			user.writeFile(file, true, func(pending *buffer) *pb.Reply {
+				user.addWrite(pending, write{minOffset: fragment.AttachedLength}, false)
+				return nil
+			})
+		})
+		sim.enableTrash(100 * time.Hour)
+		node := newDiscarder(sim.getSite(1))
+		defer node.scheduler.Stop()
+		sim.getSite(2).stageError = errors.New("the test keeps the extent at site 1")
+		user.runTask(func() { user.requestMove([]uint64{file}, 2, false) })
+		sim.waitUntil("site 2 owns the file", time.Minute, func() bool { return sim.findOwner(file) == 2 })
+		user.runTask(func() { user.removeEntry(subject{started.source, "a"}) })
+		sim.getSite(2).stageError = nil
+		sim.runFor(time.Minute)
+		node.onlineMask = math.MaxUint32
+		var entries []discard.Entry
+		node.runTask(func() {
+			entries = node.selectEntries(discard.Demand{ByteCount: 1, HasExtents: true}).ListDueEntries(1)
+			node.CallShards(discard.BuildRequests(entries, sim.shardCount))
+		})
+		if len(entries) != 1 || entries[0].Site != 2 {
+			sim.reportViolation("site 1 has selected %v, expected the entry of site 2", entries)
+		}
+		extent := entries[0].Extents[0]
+		if sim.extents.getReplica(2, extent) != nil {
+			sim.reportViolation("the extent of the removed file has followed it")
+		}
+		sim.extents.runSweeps()
+		sim.waitUntil("site 1 has freed the extent", time.Minute, func() bool { return sim.extents.getReplica(1, extent) == nil })
+	})
 }

@@ -134,7 +134,7 @@ func (sim *simulation) checkTrashCounts() {
 // cloneRandomSlice appends a token of one file to another by sharing its extent, as copy_file_range does.
 func (load *workload) cloneRandomSlice(mount *mount) {
 	source, target := load.drawFragment(false), load.drawFragment(false)
-	if source == 0 {
+	if source == 0 || target == 0 {
 		return
 	}
 	if read, _ := mount.readFragment(source, query{}); len(read.inode.GetSlices()) > 0 {

@@ -11,7 +11,7 @@ const minRoundLength, maxRoundLength = 32, 4096
 
 // queueKey identifies the entries of one user and class, for one kind of Demand.
 type queueKey struct {
-	uid                 uint32
+	userKey
 	class               pb.DiscardClass
 	hasExtents, hasRows bool
 }
@@ -41,8 +41,8 @@ type candidate struct {
 	isHeld        bool
 }
 
-func (search *search) newQueue(uid uint32, class pb.DiscardClass) *queue {
-	key := queueKey{uid, class, search.demand.HasExtents, search.demand.HasRows}
+func (search *search) newQueue(owner userKey, class pb.DiscardClass) *queue {
+	key := queueKey{owner, class, search.demand.HasExtents, search.demand.HasRows}
 	if search.skippedNumbers[key] == nil {
 		search.skippedNumbers[key] = make([]uint64, search.shardCount)
 	}
@@ -84,7 +84,7 @@ func (queue *queue) fetchCandidates() {
 	for index, shard := range queue.shards {
 		if !shard.isExhausted && len(shard.candidates) < int(pageLength) {
 			requests[index] = &pb.TrashRequest{Kind: &pb.TrashRequest_ListCandidates{ListCandidates: &pb.ListDiscardCandidates{
-				Uid: queue.uid, Class: queue.class, After: shard.lastNumber, MaxCount: pageLength,
+				Site: queue.site, Uid: queue.uid, Class: queue.class, After: shard.lastNumber, MaxCount: pageLength,
 				RequiresExtents: !queue.hasRows || !search.node.HasReplica(uint32(index)),
 			}}}
 		}

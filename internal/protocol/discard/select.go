@@ -49,14 +49,17 @@ type Demand struct {
 
 // Entry is a selected trash entry.
 type Entry struct {
-	Shard  uint32
-	Number uint64
-	Class  pb.DiscardClass
+	// Site is 0 unless the entry is at another one.
+	Site, Shard uint32
+	Number      uint64
+	Class       pb.DiscardClass
 	// ByteCount is what it frees on the node. IsHeld states that it would free that only in a few seconds.
 	ByteCount uint64
 	IsHeld    bool
 	// Extents has those that it frees there.
 	Extents []*pb.Extent
+	// KeepsOrphan is that of its pb.DiscardCandidate.
+	KeepsOrphan bool
 }
 
 // Selection is the result of Selector.Select.
@@ -88,10 +91,13 @@ func BuildRequests(entries []Entry, shardCount uint32) []*pb.TrashRequest {
 		if requests[entry.Shard] == nil {
 			requests[entry.Shard] = &pb.TrashRequest{Kind: &pb.TrashRequest_Discard{Discard: new(pb.DiscardTrash)}}
 		}
-		switch command := requests[entry.Shard].GetDiscard(); entry.Class {
-		case pb.DiscardClass_DISCARD_CLASS_SUPERSEDED:
+		request := requests[entry.Shard]
+		switch command := request.GetDiscard(); {
+		case entry.Site != 0:
+			request.ForeignDiscards = append(request.ForeignDiscards, &pb.TrashKey{Site: entry.Site, Number: entry.Number})
+		case entry.Class == pb.DiscardClass_DISCARD_CLASS_SUPERSEDED:
 			command.Numbers = append(command.Numbers, entry.Number)
-		case pb.DiscardClass_DISCARD_CLASS_LAST_VERSION:
+		case entry.Class == pb.DiscardClass_DISCARD_CLASS_LAST_VERSION:
 			command.Emptied = append(command.Emptied, entry.Number)
 		default:
 			command.Forgotten = append(command.Forgotten, entry.Number)
@@ -123,9 +129,12 @@ type search struct {
 	isCounted map[fragment.ExtentID]bool
 }
 
+// userKey has the fields of a pb.TrashUsage.
+type userKey struct{ site, uid uint32 }
+
 // user is one with entries that may be of use.
 type user struct {
-	uid uint32
+	userKey
 	// byteCount is the size of its trash at the site, without the selected entries.
 	byteCount uint64
 	queue     *queue
@@ -147,7 +156,7 @@ func (selector *Selector) Select(node Node, demand Demand) Selection {
 			continue
 		}
 		largest.byteCount -= min(largest.byteCount, demand.sumBytes(next.ExtentBytes, next.RowBytes))
-		if entry := search.countCandidate(next, largest.queue.class); entry.ByteCount > 0 {
+		if entry := search.countCandidate(next, largest.queue.queueKey); entry.ByteCount > 0 {
 			entries, byteCount = append(entries, entry), byteCount+entry.ByteCount
 		}
 	}
@@ -174,21 +183,23 @@ func (search *search) callShards(requests []*pb.TrashRequest) []*pb.TrashReply {
 
 // listUsers returns those with a trash, by uid. It returns none if all their entries would not meet the demand.
 func (search *search) listUsers() (users []*user) {
-	requests, byteCounts, totalBytes := make([]*pb.TrashRequest, search.shardCount), map[uint32]uint64{}, uint64(0)
+	requests, byteCounts, totalBytes := make([]*pb.TrashRequest, search.shardCount), map[userKey]uint64{}, uint64(0)
 	for shard := range requests {
 		requests[shard] = &pb.TrashRequest{Kind: &pb.TrashRequest_ListUsage{ListUsage: true}}
 	}
 	for _, reply := range search.callShards(requests) {
 		for _, usage := range reply.GetUsage() {
-			byteCounts[usage.Uid] += search.demand.sumBytes(usage.ExtentBytes, usage.RowBytes)
+			byteCounts[userKey{usage.Site, usage.Uid}] += search.demand.sumBytes(usage.ExtentBytes, usage.RowBytes)
 			totalBytes += search.demand.sumBytes(usage.MaxExtentBytes, usage.RowBytes)
 		}
 	}
 	if totalBytes < search.demand.ByteCount {
 		return nil
 	}
-	for _, uid := range slices.Sorted(maps.Keys(byteCounts)) {
-		users = append(users, &user{uid: uid, byteCount: byteCounts[uid]})
+	for _, key := range slices.SortedFunc(maps.Keys(byteCounts), func(a, b userKey) int { return cmp.Or(cmp.Compare(a.site, b.site), cmp.Compare(a.uid, b.uid)) }) {
+		if key.site == 0 || search.demand.HasExtents {
+			users = append(users, &user{userKey: key, byteCount: byteCounts[key]})
+		}
 	}
 	return users
 }
@@ -196,19 +207,22 @@ func (search *search) listUsers() (users []*user) {
 // takeNextCandidate returns the next entry of owner that is of use to the node, or nil.
 func (search *search) takeNextCandidate(owner *user) *candidate {
 	if owner.queue == nil {
-		owner.queue = search.newQueue(owner.uid, pb.DiscardClass_DISCARD_CLASS_SUPERSEDED)
+		owner.queue = search.newQueue(owner.userKey, pb.DiscardClass_DISCARD_CLASS_SUPERSEDED)
 	}
 	for {
 		if next := owner.queue.takeCandidate(); next != nil || owner.queue.class == pb.DiscardClass_DISCARD_CLASS_WITHOUT_CONTENT {
 			return next
 		}
-		owner.queue = search.newQueue(owner.uid, owner.queue.class+1)
+		owner.queue = search.newQueue(owner.userKey, owner.queue.class+1)
 	}
 }
 
 // countCandidate counts each extent once in a selection, because several entries can have it.
-func (search *search) countCandidate(next *candidate, class pb.DiscardClass) Entry {
-	entry := Entry{Shard: next.shard, Number: next.Number, Class: class, ByteCount: next.freedRowBytes, IsHeld: next.isHeld, Extents: next.freedExtents}
+func (search *search) countCandidate(next *candidate, key queueKey) Entry {
+	entry := Entry{
+		Site: key.site, Shard: next.shard, Number: next.Number, Class: key.class,
+		ByteCount: next.freedRowBytes, IsHeld: next.isHeld, Extents: next.freedExtents, KeepsOrphan: next.KeepsOrphan,
+	}
 	for _, extent := range next.freedExtents {
 		if id := fragment.GetExtentID(extent); !search.isCounted[id] {
 			search.isCounted[id], entry.ByteCount = true, entry.ByteCount+uint64(extent.Length)

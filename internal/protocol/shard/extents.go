@@ -52,6 +52,9 @@ func (gatherer *extentGatherer) gatherFile(file uint64) (failure *pb.Reply) {
 	var stagingFailure *pb.Reply
 	parts := slices.Collect(slices.Chunk(foreign, maxGatherExtents))
 	failure = gatherer.runPipelined(len(parts), maxGatheredPartCount, func(index int) *pb.Reply {
+		if waitsForTrash(gatherer.view.GetHeader(file)) { // Its entry keeps the extents where they are, so a copy would only take space.
+			return nil
+		}
 		extents := parts[index]
 		if site := extents[0].Site; gatherer.peers.isUnreachable(site) {
 			return makeRefusal("%s has extents of %s: %s", gatherer.formatSites(site), fragment.Format(file), gatherer.peers.describeSilence(site))
@@ -59,6 +62,10 @@ func (gatherer *extentGatherer) gatherFile(file uint64) (failure *pb.Reply) {
 		if failure := gatherer.stager.stageExtents(makeClaims(file, 0, extents), pb.Class_CLASS_MIGRATION); failure != nil {
 			stagingFailure = failure
 			return failure
+		}
+		if waitsForTrash(gatherer.view.GetHeader(file)) {
+			gatherer.suggestLocalAudits(makeClaims(file, 0, extents))
+			return nil
 		}
 		return gatherer.adoptExtents(file, &pb.AdoptExtents{Extents: extents, Epoch: inode.Epoch})
 	})

@@ -84,6 +84,7 @@ func (heartbeats *heartbeatManager) answerHeartbeat(request *pb.Message) {
 	reply := &pb.Reply{Term: heartbeats.config.Term}
 	if request.From.Site != heartbeats.config.Site {
 		reply.Sequence, reply.Space = heartbeats.view.GetMoveLogEnd(), heartbeats.peers.getSpace(heartbeats.config.Site)
+		reply.Space.ForeignTrashBytes = heartbeats.view.GetForeignTrashBytes(request.From.Site)
 		reply.LinkEstimates = []*pb.LinkEstimate{{Site: heartbeats.config.Site, BytesPerSecond: heartbeats.config.GetSendRate(request.From.Site)}}
 		reply.HandoffCursors, reply.RepairedSites = heartbeats.getHandoffCursors(request.From.Site), heartbeats.peers.repairedSites
 	}

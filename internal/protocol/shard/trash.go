@@ -59,12 +59,12 @@ func (trash *trashManager) serveTrashRequest(message *pb.Message, request *pb.Tr
 	case *pb.TrashRequest_Announce:
 		return trash.serveAnnouncement(message.From, request.GetAnnounce())
 	default:
-		if message.From.Node == 0 {
+		if message.From.Mount != 0 {
 			return makeErrno(syscall.EPERM)
 		}
 	}
 	if request.GetSite() == trash.config.Site {
-		return trash.serveLocalRequest(request)
+		return trash.serveLocalRequest(request, message.From.Site)
 	}
 	if message.From.Site != trash.config.Site || trash.peers.getPeer(request.GetSite()) == nil {
 		return makeErrno(syscall.EINVAL)
@@ -76,7 +76,7 @@ func (trash *trashManager) callPeer(request *pb.TrashRequest) *pb.Reply {
 	return trash.rpc.callShard(trash.getPeerAddress(request.Site), &pb.Message{Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Trash{Trash: request}})
 }
 
-func (trash *trashManager) serveLocalRequest(request *pb.TrashRequest) *pb.Reply {
+func (trash *trashManager) serveLocalRequest(request *pb.TrashRequest, senderSite uint32) *pb.Reply {
 	reply := new(pb.TrashReply)
 	switch kind := request.Kind.(type) {
 	case *pb.TrashRequest_ListDirectories:
@@ -98,14 +98,24 @@ func (trash *trashManager) serveLocalRequest(request *pb.TrashRequest) *pb.Reply
 	case *pb.TrashRequest_DiscardThrough:
 		reply.Extents = trash.discardOldest(func(entry *pb.TrashEntry) bool { return entry.Key.Number <= kind.DiscardThrough })
 	case *pb.TrashRequest_ListUsage:
-		reply.Usage = trash.updateCandidates().listUsage()
+		reply.Usage = append(trash.updateCandidates().listUsage(), trash.listForeignUsage()...)
 	case *pb.TrashRequest_ListCandidates:
-		trash.listCandidates(kind.ListCandidates, reply)
+		switch site := kind.ListCandidates.GetSite(); {
+		case site == 0:
+			trash.listCandidates(kind.ListCandidates, reply)
+		case site == trash.config.Site:
+			trash.listForeignCandidates(kind.ListCandidates, senderSite, reply)
+		case trash.peers.getPeer(site) != nil && senderSite == trash.config.Site:
+			return trash.callPeer(&pb.TrashRequest{Site: site, Kind: kind})
+		}
+	case *pb.TrashRequest_FindExisting:
+		reply.ExistingNumbers = slices.DeleteFunc(slices.Clone(kind.FindExisting.GetNumbers()), func(number uint64) bool { return trash.view.GetTrashEntry(number) == nil })
 	case *pb.TrashRequest_Discard:
 		if !trash.IsFormatActive(format.Version5) {
 			return makeErrno(syscall.ENOSYS)
 		}
 		reply.Extents = trash.discardEntries(kind.Discard)
+		trash.discardForeignEntries(request.ForeignDiscards)
 	default:
 		return makeErrno(syscall.ENOSYS)
 	}
@@ -206,10 +216,14 @@ func (trash *trashManager) discardEntries(command *pb.DiscardTrash) (extents []*
 	return extents
 }
 
-// startExpiry discards the entries that have expired, and those that take space at another site which has none left.
+// startExpiry discards the entries that have expired.
 func (trash *trashManager) startExpiry() {
 	if report := trash.config.ReportTrashBytes; report != nil {
-		report(trash.view.GetTrashBytes(), trash.view.GetTrashRowBytes())
+		extentBytes := trash.view.GetTrashBytes()
+		for _, usage := range trash.listForeignUsage() {
+			extentBytes += usage.ExtentBytes
+		}
+		report(extentBytes, trash.view.GetTrashRowBytes())
 	}
 	trash.dropIdleCandidates()
 	trash.startAnnouncements()
@@ -222,16 +236,7 @@ func (trash *trashManager) startExpiry() {
 	}
 	trash.expiryLock.TryGo(trash.scheduler, func() {
 		trash.discardOldest(trash.hasExpired)
-		for _, number := range trash.view.ListForeignTrash(0, scanBatchSize) {
-			if slices.ContainsFunc(fragment.ListSites(trash.view.GetTrashEntry(number).GetForeignSites()), trash.isShortOfSpace) {
-				command := &pb.DiscardTrash{Numbers: []uint64{number}}
-				if trash.IsFormatActive(format.Version5) {
-					command = &pb.DiscardTrash{Emptied: command.Numbers}
-				}
-				trash.discardEntries(command)
-				break // The site reports its space again before the next one.
-			}
-		}
+		trash.discardLegacyForeignEntry()
 		trash.sleepUntilTick(trashExpiryInterval)
 	})
 }
@@ -242,14 +247,6 @@ func (trash *trashManager) hasExpired(entry *pb.TrashEntry) bool {
 	return hasLasted || entry.ExpiryTimeNs <= trash.env.GetWallTime()
 }
 
-func (trash *trashManager) isShortOfSpace(site uint32) bool {
-	if trash.peers.getPeer(site) == nil {
-		return false
-	}
-	space := trash.peers.getSpace(site)
-	return space != nil && space.MoveCapacityBytes == 0
-}
-
 // keepLocalExtents overrules the verdicts that release an extent of this shard's trash. It must follow them: the log entry that
 // ends a file's use of an extent also adds the trash entry, and the audits of this site pass this shard wherever that file is now.
 func (trash *trashManager) keepLocalExtents(claims []*pb.ExtentClaim, verdicts []pb.ExtentVerdict) {
@@ -258,67 +255,4 @@ func (trash *trashManager) keepLocalExtents(claims []*pb.ExtentClaim, verdicts [
 			verdicts[index] = pb.ExtentVerdict_EXTENT_VERDICT_KEEP
 		}
 	}
-}
-
-// readContent returns nil if the entry with key has been discarded or lost. isKnown is false if its site does not answer.
-func (trash *trashManager) readContent(key *pb.TrashKey) (content *pb.TrashContent, isKnown bool) {
-	request := &pb.TrashRequest{Site: key.Site, Kind: &pb.TrashRequest_ReadContent{ReadContent: key.Number}}
-	var reply *pb.Reply
-	switch {
-	case key.Site == trash.config.Site:
-		reply = trash.serveLocalRequest(request)
-	case trash.peers.isRemoved(key.Site):
-		return nil, true
-	case trash.peers.getPeer(key.Site) == nil:
-		return nil, false
-	default:
-		reply = trash.callPeer(request)
-	}
-	return reply.GetTrash().GetContent(), reply.Code == pb.Code_CODE_OK || reply.Errno == uint32(syscall.ENOENT)
-}
-
-// keepForeignExtents overrules the verdicts that release an extent which an entry of another site has at audit.Site.
-// inodes has the headers, or nil, from which the verdicts were decided.
-func (trash *trashManager) keepForeignExtents(audit *pb.AuditExtents, inodes map[uint64]*pb.Inode, verdicts []pb.ExtentVerdict) {
-	type entryExtents struct {
-		isUsed  map[fragment.ExtentID]bool
-		isKnown bool
-	}
-	entries := map[*pb.TrashKey]*entryExtents{}
-	for index, claim := range audit.Claims {
-		for _, key := range inodes[claim.File].GetForeignTrash() {
-			if key.Site == audit.Site || !isReleased(verdicts[index]) {
-				continue
-			}
-			if entries[key] == nil {
-				content, isKnown := trash.readContent(key)
-				entries[key] = &entryExtents{map[fragment.ExtentID]bool{}, isKnown}
-				for _, slice := range content.GetSlices() {
-					if slice.Extent.Site == audit.Site {
-						entries[key].isUsed[fragment.GetExtentID(slice.Extent)] = true
-					}
-				}
-			}
-			if entry := entries[key]; !entry.isKnown || entry.isUsed[fragment.GetExtentID(claim.Extent)] {
-				verdicts[index] = pb.ExtentVerdict_EXTENT_VERDICT_KEEP
-			}
-		}
-	}
-}
-
-// removeNeededFiles returns orphans without those that must still answer audits for an entry. An orphan gets no further entry.
-func (trash *trashManager) removeNeededFiles(orphans []uint64) (unneeded []uint64) {
-	mayExist := func(key *pb.TrashKey) bool {
-		if key.Site == trash.config.Site {
-			return trash.view.GetTrashEntry(key.Number) != nil
-		}
-		content, isKnown := trash.readContent(key)
-		return content != nil || !isKnown
-	}
-	for index, inode := range trash.view.GetHeaders(orphans) {
-		if inode != nil && len(inode.Links) == 0 && !slices.ContainsFunc(inode.ForeignTrash, mayExist) {
-			unneeded = append(unneeded, orphans[index])
-		}
-	}
-	return unneeded
 }

@@ -224,10 +224,11 @@ func (trash *trashManager) describeCandidate(entry *pb.TrashEntry, class pb.Disc
 			candidate.RowBytes = 0 // The file is open, or waits for a silent mount or site.
 		}
 	}
-	for _, extent := range trash.view.ListTrashExtents(entry) {
-		if extent.Site == trash.config.Site && len(candidate.Extents) < maxCandidateExtentCount {
-			candidate.Extents = append(candidate.Extents, extent)
-		}
-	}
+	candidate.Extents, candidate.KeepsOrphan = trash.listCandidateExtents(entry, trash.config.Site), keepsOrphan(entry)
 	return candidate
+}
+
+func (trash *trashManager) listCandidateExtents(entry *pb.TrashEntry, site uint32) []*pb.Extent {
+	extents := slices.DeleteFunc(trash.view.ListTrashExtents(entry), func(extent *pb.Extent) bool { return extent.Site != site })
+	return extents[:min(len(extents), maxCandidateExtentCount)]
 }

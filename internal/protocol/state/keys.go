@@ -99,6 +99,8 @@ const (
 	counterPeerTrash
 	// counterTrailingSealedEntries counts the entries with TRASH_REASON_SEALED after the last other one.
 	counterTrailingSealedEntries
+	// counterForeignTrashBytes sums TrashEntry.foreign_bytes for each other site.
+	counterForeignTrashBytes
 )
 
 // counterFormat holds the result of View.GetFormat, unless that is format.Baseline.

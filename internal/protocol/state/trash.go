@@ -35,6 +35,8 @@ func (edit *change) copyToTrash(inode *pb.Inode, operation *pb.Operation) {
 		edit.addTrashEntry(inode, change.Removed, pb.TrashReason_TRASH_REASON_REPLACED)
 	case change.GetRemoved() != nil && change.Added == nil && !change.DetachesTree:
 		edit.addTrashEntry(inode, change.Removed, pb.TrashReason_TRASH_REASON_REMOVED)
+	case change.GetDetachesTree() && change.Removed != nil && !fragment.IsSealed(inode.Id) && edit.state.IsFormatActive(format.Version5):
+		edit.addTrashEntry(inode, change.Removed, pb.TrashReason_TRASH_REASON_SEALED)
 	case truncatesToZero(operation) && inode.Size > 0:
 		for _, link := range inode.Links[:min(len(inode.Links), maxTruncatedLinkCount)] {
 			edit.addTrashEntry(inode, link, pb.TrashReason_TRASH_REASON_TRUNCATED)
@@ -90,6 +92,7 @@ func copyAttributes(inode *pb.Inode) *pb.Inode {
 }
 
 // addSealedEntry keeps the path of the entries in inode, if that is a directory. Its successor in the sealed tree has another ID.
+// The top of the tree has lost its link by now, with an entry.
 func (state *machine) addSealedEntry(inode *pb.Inode, command *pb.ThawFragments) {
 	if command.TrashRetentionNs != 0 && fragment.IsDirectory(inode.Id) && !fragment.IsSealed(inode.Id) && len(inode.Links) > 0 {
 		edit := &change{state: state, origin: &pb.Origin{TrashRetentionNs: command.TrashRetentionNs}, timeNs: command.TimeNs}
@@ -157,6 +160,9 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 	if state.IsFormatActive(format.Version5) {
 		if isSharedByName && entry.ForeignSites == 0 && len(encodedContent) > 0 {
 			edit.addLinkedContent(entry, inode)
+		}
+		if !isSharedByName {
+			entry.ForeignBytes = sumForeignBytes(entry, extents)
 		}
 		entry.TracksReferences = !isSharedByName && entry.ExtentBytes > 0
 		entry.RowBytes = computeTrashRowBytes(entry) + uint64(len(encodedContent)+trashKeyBytes*len(extents))

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"math/bits"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -27,6 +28,22 @@ func (state *machine) countTrashEntry(entry *pb.TrashEntry, isPresent bool) {
 	}
 	state.addToCounter(counterTrashBytes, sign*int64(entry.ExtentBytes-entry.SharedBytes))
 	state.addToCounter(counterTrashRowBytes, sign*int64(entry.RowBytes))
+	for site, byteCount := range entry.ForeignBytes {
+		if byteCount != 0 {
+			state.setCounter(counterForeignTrashBytes, uint32(site), state.GetForeignTrashBytes(uint32(site))+uint64(sign)*byteCount)
+		}
+	}
+}
+
+// sumForeignBytes returns TrashEntry.foreign_bytes for entry, which has extents.
+func sumForeignBytes(entry *pb.TrashEntry, extents []*pb.Extent) []uint64 {
+	byteCounts := make([]uint64, bits.Len32(entry.ForeignSites))
+	for _, extent := range extents {
+		if entry.ForeignSites&(1<<extent.Site) != 0 && extent.ClaimFile == entry.Inode.Id {
+			byteCounts[extent.Site] += uint64(extent.Length)
+		}
+	}
+	return byteCounts
 }
 
 func (state *machine) addToCounter(counter uint64, difference int64) {
@@ -134,7 +151,7 @@ func (state *machine) deleteTrashEntry(entry *pb.TrashEntry, result *Result) {
 // MakeTombstone returns what remains of entry once its content is discarded: its name, and what decides who may see that.
 func MakeTombstone(entry *pb.TrashEntry) *pb.TrashEntry {
 	tombstone := entry.CloneVT()
-	tombstone.IsDiscarded, tombstone.TracksReferences, tombstone.LinkedContent = true, false, nil
+	tombstone.IsDiscarded, tombstone.TracksReferences, tombstone.LinkedContent, tombstone.ForeignBytes = true, false, nil, nil
 	tombstone.ExtentBytes, tombstone.SharedBytes, tombstone.ForeignSites, tombstone.Inode.InlineLength = 0, 0, 0, 0
 	keepOnlyAccessACL(tombstone.Inode)
 	keepOnlyAccessACL(tombstone.Directory)
@@ -157,6 +174,11 @@ func (view View) listContentExtents(entry *pb.TrashEntry, number uint64) []*pb.E
 
 // GetTrashBytes sums TrashEntry.extent_bytes without TrashEntry.shared_bytes, which a discard may not free.
 func (view View) GetTrashBytes() uint64 { return view.getCounter(counterTrashBytes, 0) }
+
+// GetForeignTrashBytes sums TrashEntry.foreign_bytes for site.
+func (view View) GetForeignTrashBytes(site uint32) uint64 {
+	return view.getCounter(counterForeignTrashBytes, site)
+}
 
 // GetTrashRowBytes sums TrashEntry.row_bytes.
 func (view View) GetTrashRowBytes() uint64 { return view.getCounter(counterTrashRowBytes, 0) }

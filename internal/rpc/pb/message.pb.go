@@ -1498,9 +1498,11 @@ type SiteSpace struct {
 	// move_capacity_bytes is the file data that fits without the headroom for the site's own saves.
 	MoveCapacityBytes uint64 `protobuf:"varint,1,opt,name=move_capacity_bytes,json=moveCapacityBytes,proto3" json:"move_capacity_bytes,omitempty"`
 	// is_full states that the sender's shard has no space for metadata either.
-	IsFull        bool `protobuf:"varint,2,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFull bool `protobuf:"varint,2,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// foreign_trash_bytes is, in the reply to a heartbeat, what the trash of the sender's shard keeps at the receiver's site.
+	ForeignTrashBytes uint64 `protobuf:"varint,460,opt,name=foreign_trash_bytes,json=foreignTrashBytes,proto3" json:"foreign_trash_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SiteSpace) Reset() {
@@ -1545,6 +1547,13 @@ func (x *SiteSpace) GetIsFull() bool {
 		return x.IsFull
 	}
 	return false
+}
+
+func (x *SiteSpace) GetForeignTrashBytes() uint64 {
+	if x != nil {
+		return x.ForeignTrashBytes
+	}
+	return 0
 }
 
 // Read asks for a fragment's Inode. The first grant of the reply is for Message.fragment.
@@ -5851,10 +5860,11 @@ const file_message_proto_rawDesc = "" +
 	"\x06totals\x18\x98\x02 \x01(\v2\x13.roamfs.TotalsReplyR\x06totals\"F\n" +
 	"\x0eHandoffCursors\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x18\n" +
-	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
+	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"\x85\x01\n" +
 	"\tSiteSpace\x12.\n" +
 	"\x13move_capacity_bytes\x18\x01 \x01(\x04R\x11moveCapacityBytes\x12\x17\n" +
-	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\x9b\x05\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\x12/\n" +
+	"\x13foreign_trash_bytes\x18\xcc\x03 \x01(\x04R\x11foreignTrashBytes\"\x9b\x05\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +

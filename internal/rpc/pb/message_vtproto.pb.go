@@ -514,6 +514,7 @@ func (m *SiteSpace) CloneVT() *SiteSpace {
 	r := new(SiteSpace)
 	r.MoveCapacityBytes = m.MoveCapacityBytes
 	r.IsFull = m.IsFull
+	r.ForeignTrashBytes = m.ForeignTrashBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3581,6 +3582,13 @@ func (m *SiteSpace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForeignTrashBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForeignTrashBytes))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsFull {
 		i--
@@ -8440,6 +8448,9 @@ func (m *SiteSpace) SizeVT() (n int) {
 	if m.IsFull {
 		n += 2
 	}
+	if m.ForeignTrashBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForeignTrashBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13189,6 +13200,25 @@ func (m *SiteSpace) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFull = bool(v != 0)
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignTrashBytes", wireType)
+			}
+			m.ForeignTrashBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForeignTrashBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25437,6 +25467,25 @@ func (m *SiteSpace) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFull = bool(v != 0)
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignTrashBytes", wireType)
+			}
+			m.ForeignTrashBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForeignTrashBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -162,6 +162,8 @@ type TrashEntry struct {
 	IsDiscarded bool `protobuf:"varint,462,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	// linked_content, if present, is the key of the LinkedContent that it uses.
 	LinkedContent *LinkedContentKey `protobuf:"bytes,463,opt,name=linked_content,json=linkedContent,proto3" json:"linked_content,omitempty"`
+	// foreign_bytes is indexed by site. It is extent_bytes without shared_bytes for each of foreign_sites.
+	ForeignBytes  []uint64 `protobuf:"varint,464,rep,packed,name=foreign_bytes,json=foreignBytes,proto3" json:"foreign_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (x *TrashEntry) GetIsDiscarded() bool {
 func (x *TrashEntry) GetLinkedContent() *LinkedContentKey {
 	if x != nil {
 		return x.LinkedContent
+	}
+	return nil
+}
+
+func (x *TrashEntry) GetForeignBytes() []uint64 {
+	if x != nil {
+		return x.ForeignBytes
 	}
 	return nil
 }
@@ -498,9 +507,12 @@ type TrashRequest struct {
 	//	*TrashRequest_ListCandidates
 	//	*TrashRequest_Discard
 	//	*TrashRequest_Announce
-	Kind          isTrashRequest_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	//	*TrashRequest_FindExisting
+	Kind isTrashRequest_Kind `protobuf_oneof:"kind"`
+	// foreign_discards accompanies discard. The shard has the other sites empty these entries.
+	ForeignDiscards []*TrashKey `protobuf:"bytes,465,rep,name=foreign_discards,json=foreignDiscards,proto3" json:"foreign_discards,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TrashRequest) Reset() {
@@ -628,6 +640,22 @@ func (x *TrashRequest) GetAnnounce() *PeerTrash {
 	return nil
 }
 
+func (x *TrashRequest) GetFindExisting() *TrashNumbers {
+	if x != nil {
+		if x, ok := x.Kind.(*TrashRequest_FindExisting); ok {
+			return x.FindExisting
+		}
+	}
+	return nil
+}
+
+func (x *TrashRequest) GetForeignDiscards() []*TrashKey {
+	if x != nil {
+		return x.ForeignDiscards
+	}
+	return nil
+}
+
 type isTrashRequest_Kind interface {
 	isTrashRequest_Kind()
 }
@@ -675,6 +703,11 @@ type TrashRequest_Announce struct {
 	Announce *PeerTrash `protobuf:"bytes,463,opt,name=announce,proto3,oneof"`
 }
 
+type TrashRequest_FindExisting struct {
+	// find_existing asks which of these entries exist. Only a shard sends it.
+	FindExisting *TrashNumbers `protobuf:"bytes,464,opt,name=find_existing,json=findExisting,proto3,oneof"`
+}
+
 func (*TrashRequest_ListDirectories) isTrashRequest_Kind() {}
 
 func (*TrashRequest_ListEntries) isTrashRequest_Kind() {}
@@ -693,6 +726,52 @@ func (*TrashRequest_Discard) isTrashRequest_Kind() {}
 
 func (*TrashRequest_Announce) isTrashRequest_Kind() {}
 
+func (*TrashRequest_FindExisting) isTrashRequest_Kind() {}
+
+type TrashNumbers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Numbers       []uint64               `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashNumbers) Reset() {
+	*x = TrashNumbers{}
+	mi := &file_trash_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashNumbers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashNumbers) ProtoMessage() {}
+
+func (x *TrashNumbers) ProtoReflect() protoreflect.Message {
+	mi := &file_trash_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashNumbers.ProtoReflect.Descriptor instead.
+func (*TrashNumbers) Descriptor() ([]byte, []int) {
+	return file_trash_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TrashNumbers) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
 // TrashUsage sums the entries with one TrashEntry.uid.
 type TrashUsage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -701,13 +780,15 @@ type TrashUsage struct {
 	RowBytes    uint64                 `protobuf:"varint,3,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
 	// max_extent_bytes also has the bytes that an entry shared with another name. No discard frees more.
 	MaxExtentBytes uint64 `protobuf:"varint,4,opt,name=max_extent_bytes,json=maxExtentBytes,proto3" json:"max_extent_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// site, if not 0, replaces uid: these are the extents that the entries of that other site have here.
+	Site          uint32 `protobuf:"varint,5,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrashUsage) Reset() {
 	*x = TrashUsage{}
-	mi := &file_trash_proto_msgTypes[5]
+	mi := &file_trash_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +800,7 @@ func (x *TrashUsage) String() string {
 func (*TrashUsage) ProtoMessage() {}
 
 func (x *TrashUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[5]
+	mi := &file_trash_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +813,7 @@ func (x *TrashUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashUsage.ProtoReflect.Descriptor instead.
 func (*TrashUsage) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{5}
+	return file_trash_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TrashUsage) GetUid() uint32 {
@@ -763,6 +844,13 @@ func (x *TrashUsage) GetMaxExtentBytes() uint64 {
 	return 0
 }
 
+func (x *TrashUsage) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
 // ListDiscardCandidates asks for up to max_count entries of uid and class with numbers above after, oldest first.
 type ListDiscardCandidates struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -771,13 +859,15 @@ type ListDiscardCandidates struct {
 	After           uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	MaxCount        uint32                 `protobuf:"varint,4,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
 	RequiresExtents bool                   `protobuf:"varint,5,opt,name=requires_extents,json=requiresExtents,proto3" json:"requires_extents,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// site is that of a TrashUsage. All its entries count as last versions.
+	Site          uint32 `protobuf:"varint,6,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDiscardCandidates) Reset() {
 	*x = ListDiscardCandidates{}
-	mi := &file_trash_proto_msgTypes[6]
+	mi := &file_trash_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +879,7 @@ func (x *ListDiscardCandidates) String() string {
 func (*ListDiscardCandidates) ProtoMessage() {}
 
 func (x *ListDiscardCandidates) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[6]
+	mi := &file_trash_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +892,7 @@ func (x *ListDiscardCandidates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDiscardCandidates.ProtoReflect.Descriptor instead.
 func (*ListDiscardCandidates) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{6}
+	return file_trash_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListDiscardCandidates) GetUid() uint32 {
@@ -840,6 +930,13 @@ func (x *ListDiscardCandidates) GetRequiresExtents() bool {
 	return false
 }
 
+func (x *ListDiscardCandidates) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
 type DiscardCandidate struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -853,14 +950,16 @@ type DiscardCandidate struct {
 	// is_recent states that its file may still have its extents, and will release them within seconds unless it is open.
 	IsRecent bool `protobuf:"varint,6,opt,name=is_recent,json=isRecent,proto3" json:"is_recent,omitempty"`
 	// are_rows_held states the same of its inline content.
-	AreRowsHeld   bool `protobuf:"varint,7,opt,name=are_rows_held,json=areRowsHeld,proto3" json:"are_rows_held,omitempty"`
+	AreRowsHeld bool `protobuf:"varint,7,opt,name=are_rows_held,json=areRowsHeld,proto3" json:"are_rows_held,omitempty"`
+	// keeps_orphan states that its file outlasts it, so its extents are freed only some seconds after its discard.
+	KeepsOrphan   bool `protobuf:"varint,8,opt,name=keeps_orphan,json=keepsOrphan,proto3" json:"keeps_orphan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiscardCandidate) Reset() {
 	*x = DiscardCandidate{}
-	mi := &file_trash_proto_msgTypes[7]
+	mi := &file_trash_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +971,7 @@ func (x *DiscardCandidate) String() string {
 func (*DiscardCandidate) ProtoMessage() {}
 
 func (x *DiscardCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[7]
+	mi := &file_trash_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +984,7 @@ func (x *DiscardCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCandidate.ProtoReflect.Descriptor instead.
 func (*DiscardCandidate) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{7}
+	return file_trash_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiscardCandidate) GetNumber() uint64 {
@@ -937,6 +1036,13 @@ func (x *DiscardCandidate) GetAreRowsHeld() bool {
 	return false
 }
 
+func (x *DiscardCandidate) GetKeepsOrphan() bool {
+	if x != nil {
+		return x.KeepsOrphan
+	}
+	return false
+}
+
 type ListTrash struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// links is sorted by directory and name. An empty name matches all.
@@ -950,7 +1056,7 @@ type ListTrash struct {
 
 func (x *ListTrash) Reset() {
 	*x = ListTrash{}
-	mi := &file_trash_proto_msgTypes[8]
+	mi := &file_trash_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1068,7 @@ func (x *ListTrash) String() string {
 func (*ListTrash) ProtoMessage() {}
 
 func (x *ListTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[8]
+	mi := &file_trash_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1081,7 @@ func (x *ListTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrash.ProtoReflect.Descriptor instead.
 func (*ListTrash) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{8}
+	return file_trash_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListTrash) GetLinks() []*ParentLink {
@@ -1016,14 +1122,15 @@ type TrashReply struct {
 	// forgotten_time_ns answers list_directories. It is the latest time_ns of a removal that has neither expired nor left a tombstone, or 0.
 	ForgottenTimeNs int64 `protobuf:"fixed64,462,opt,name=forgotten_time_ns,json=forgottenTimeNs,proto3" json:"forgotten_time_ns,omitempty"`
 	// time_ns answers list_directories too. It is the leader's wall time.
-	TimeNs        int64 `protobuf:"fixed64,463,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeNs          int64    `protobuf:"fixed64,463,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	ExistingNumbers []uint64 `protobuf:"varint,464,rep,packed,name=existing_numbers,json=existingNumbers,proto3" json:"existing_numbers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TrashReply) Reset() {
 	*x = TrashReply{}
-	mi := &file_trash_proto_msgTypes[9]
+	mi := &file_trash_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1142,7 @@ func (x *TrashReply) String() string {
 func (*TrashReply) ProtoMessage() {}
 
 func (x *TrashReply) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[9]
+	mi := &file_trash_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1155,7 @@ func (x *TrashReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashReply.ProtoReflect.Descriptor instead.
 func (*TrashReply) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{9}
+	return file_trash_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TrashReply) GetDirectories() []uint64 {
@@ -1128,6 +1235,13 @@ func (x *TrashReply) GetTimeNs() int64 {
 	return 0
 }
 
+func (x *TrashReply) GetExistingNumbers() []uint64 {
+	if x != nil {
+		return x.ExistingNumbers
+	}
+	return nil
+}
+
 // DiscardTrash deletes those of the numbered entries that exist.
 type DiscardTrash struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1142,7 +1256,7 @@ type DiscardTrash struct {
 
 func (x *DiscardTrash) Reset() {
 	*x = DiscardTrash{}
-	mi := &file_trash_proto_msgTypes[10]
+	mi := &file_trash_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1268,7 @@ func (x *DiscardTrash) String() string {
 func (*DiscardTrash) ProtoMessage() {}
 
 func (x *DiscardTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[10]
+	mi := &file_trash_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1281,7 @@ func (x *DiscardTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardTrash.ProtoReflect.Descriptor instead.
 func (*DiscardTrash) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{10}
+	return file_trash_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DiscardTrash) GetNumbers() []uint64 {
@@ -1204,7 +1318,7 @@ type PeerTrash struct {
 
 func (x *PeerTrash) Reset() {
 	*x = PeerTrash{}
-	mi := &file_trash_proto_msgTypes[11]
+	mi := &file_trash_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1330,7 @@ func (x *PeerTrash) String() string {
 func (*PeerTrash) ProtoMessage() {}
 
 func (x *PeerTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[11]
+	mi := &file_trash_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1343,7 @@ func (x *PeerTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerTrash.ProtoReflect.Descriptor instead.
 func (*PeerTrash) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{11}
+	return file_trash_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerTrash) GetSite() uint32 {
@@ -1257,7 +1371,7 @@ var File_trash_proto protoreflect.FileDescriptor
 
 const file_trash_proto_rawDesc = "" +
 	"\n" +
-	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\x82\x05\n" +
+	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xa8\x05\n" +
 	"\n" +
 	"TrashEntry\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.roamfs.TrashKeyR\x03key\x12&\n" +
@@ -1278,7 +1392,8 @@ const file_trash_proto_rawDesc = "" +
 	"\trow_bytes\x18\xcc\x03 \x01(\x04R\browBytes\x12,\n" +
 	"\x11tracks_references\x18\xcd\x03 \x01(\bR\x10tracksReferences\x12\"\n" +
 	"\fis_discarded\x18\xce\x03 \x01(\bR\visDiscarded\x12@\n" +
-	"\x0elinked_content\x18\xcf\x03 \x01(\v2\x18.roamfs.LinkedContentKeyR\rlinkedContent\"K\n" +
+	"\x0elinked_content\x18\xcf\x03 \x01(\v2\x18.roamfs.LinkedContentKeyR\rlinkedContent\x12$\n" +
+	"\rforeign_bytes\x18\xd0\x03 \x03(\x04R\fforeignBytes\"K\n" +
 	"\x10LinkedContentKey\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fdata_version\x18\x02 \x01(\x04R\vdataVersion\"k\n" +
@@ -1289,7 +1404,7 @@ const file_trash_proto_rawDesc = "" +
 	"\fextent_bytes\x18\x03 \x01(\x04R\vextentBytes\"\\\n" +
 	"\fTrashContent\x12%\n" +
 	"\x0einline_content\x18\x01 \x01(\fR\rinlineContent\x12%\n" +
-	"\x06slices\x18\x02 \x03(\v2\r.roamfs.SliceR\x06slices\"\xd4\x03\n" +
+	"\x06slices\x18\x02 \x03(\v2\r.roamfs.SliceR\x06slices\"\xd0\x04\n" +
 	"\fTrashRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12+\n" +
 	"\x10list_directories\x18\x02 \x01(\x06H\x00R\x0flistDirectories\x126\n" +
@@ -1302,20 +1417,26 @@ const file_trash_proto_rawDesc = "" +
 	"list_usage\x18\xcc\x03 \x01(\bH\x00R\tlistUsage\x12I\n" +
 	"\x0flist_candidates\x18\xcd\x03 \x01(\v2\x1d.roamfs.ListDiscardCandidatesH\x00R\x0elistCandidates\x121\n" +
 	"\adiscard\x18\xce\x03 \x01(\v2\x14.roamfs.DiscardTrashH\x00R\adiscard\x120\n" +
-	"\bannounce\x18\xcf\x03 \x01(\v2\x11.roamfs.PeerTrashH\x00R\bannounceB\x06\n" +
-	"\x04kind\"\x88\x01\n" +
+	"\bannounce\x18\xcf\x03 \x01(\v2\x11.roamfs.PeerTrashH\x00R\bannounce\x12<\n" +
+	"\rfind_existing\x18\xd0\x03 \x01(\v2\x14.roamfs.TrashNumbersH\x00R\ffindExisting\x12<\n" +
+	"\x10foreign_discards\x18\xd1\x03 \x03(\v2\x10.roamfs.TrashKeyR\x0fforeignDiscardsB\x06\n" +
+	"\x04kind\"(\n" +
+	"\fTrashNumbers\x12\x18\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\x9c\x01\n" +
 	"\n" +
 	"TrashUsage\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12!\n" +
 	"\fextent_bytes\x18\x02 \x01(\x04R\vextentBytes\x12\x1b\n" +
 	"\trow_bytes\x18\x03 \x01(\x04R\browBytes\x12(\n" +
-	"\x10max_extent_bytes\x18\x04 \x01(\x04R\x0emaxExtentBytes\"\xb3\x01\n" +
+	"\x10max_extent_bytes\x18\x04 \x01(\x04R\x0emaxExtentBytes\x12\x12\n" +
+	"\x04site\x18\x05 \x01(\rR\x04site\"\xc7\x01\n" +
 	"\x15ListDiscardCandidates\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12*\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x14.roamfs.DiscardClassR\x05class\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x1b\n" +
 	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\x12)\n" +
-	"\x10requires_extents\x18\x05 \x01(\bR\x0frequiresExtents\"\xee\x01\n" +
+	"\x10requires_extents\x18\x05 \x01(\bR\x0frequiresExtents\x12\x12\n" +
+	"\x04site\x18\x06 \x01(\rR\x04site\"\x91\x02\n" +
 	"\x10DiscardCandidate\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12!\n" +
@@ -1323,11 +1444,12 @@ const file_trash_proto_rawDesc = "" +
 	"\trow_bytes\x18\x04 \x01(\x04R\browBytes\x12(\n" +
 	"\aextents\x18\x05 \x03(\v2\x0e.roamfs.ExtentR\aextents\x12\x1b\n" +
 	"\tis_recent\x18\x06 \x01(\bR\bisRecent\x12\"\n" +
-	"\rare_rows_held\x18\a \x01(\bR\vareRowsHeld\"\x7f\n" +
+	"\rare_rows_held\x18\a \x01(\bR\vareRowsHeld\x12!\n" +
+	"\fkeeps_orphan\x18\b \x01(\bR\vkeepsOrphan\"\x7f\n" +
 	"\tListTrash\x12(\n" +
 	"\x05links\x18\x01 \x03(\v2\x12.roamfs.ParentLinkR\x05links\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x120\n" +
-	"\x13includes_tombstones\x18\xcc\x03 \x01(\bR\x12includesTombstones\"\xb8\x03\n" +
+	"\x13includes_tombstones\x18\xcc\x03 \x01(\bR\x12includesTombstones\"\xe4\x03\n" +
 	"\n" +
 	"TrashReply\x12 \n" +
 	"\vdirectories\x18\x01 \x03(\x06R\vdirectories\x12,\n" +
@@ -1343,7 +1465,8 @@ const file_trash_proto_rawDesc = "" +
 	"candidates\x18\xcd\x03 \x03(\v2\x18.roamfs.DiscardCandidateR\n" +
 	"candidates\x12+\n" +
 	"\x11forgotten_time_ns\x18\xce\x03 \x01(\x10R\x0fforgottenTimeNs\x12\x18\n" +
-	"\atime_ns\x18\xcf\x03 \x01(\x10R\x06timeNs\"b\n" +
+	"\atime_ns\x18\xcf\x03 \x01(\x10R\x06timeNs\x12*\n" +
+	"\x10existing_numbers\x18\xd0\x03 \x03(\x04R\x0fexistingNumbers\"b\n" +
 	"\fDiscardTrash\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12\x19\n" +
 	"\aemptied\x18\xcc\x03 \x03(\x04R\aemptied\x12\x1d\n" +
@@ -1376,7 +1499,7 @@ func file_trash_proto_rawDescGZIP() []byte {
 }
 
 var file_trash_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_trash_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_trash_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_trash_proto_goTypes = []any{
 	(TrashReason)(0),              // 0: roamfs.TrashReason
 	(DiscardClass)(0),             // 1: roamfs.DiscardClass
@@ -1385,44 +1508,47 @@ var file_trash_proto_goTypes = []any{
 	(*LinkedContent)(nil),         // 4: roamfs.LinkedContent
 	(*TrashContent)(nil),          // 5: roamfs.TrashContent
 	(*TrashRequest)(nil),          // 6: roamfs.TrashRequest
-	(*TrashUsage)(nil),            // 7: roamfs.TrashUsage
-	(*ListDiscardCandidates)(nil), // 8: roamfs.ListDiscardCandidates
-	(*DiscardCandidate)(nil),      // 9: roamfs.DiscardCandidate
-	(*ListTrash)(nil),             // 10: roamfs.ListTrash
-	(*TrashReply)(nil),            // 11: roamfs.TrashReply
-	(*DiscardTrash)(nil),          // 12: roamfs.DiscardTrash
-	(*PeerTrash)(nil),             // 13: roamfs.PeerTrash
-	(*TrashKey)(nil),              // 14: roamfs.TrashKey
-	(*ParentLink)(nil),            // 15: roamfs.ParentLink
-	(*Inode)(nil),                 // 16: roamfs.Inode
-	(*Slice)(nil),                 // 17: roamfs.Slice
-	(*Extent)(nil),                // 18: roamfs.Extent
+	(*TrashNumbers)(nil),          // 7: roamfs.TrashNumbers
+	(*TrashUsage)(nil),            // 8: roamfs.TrashUsage
+	(*ListDiscardCandidates)(nil), // 9: roamfs.ListDiscardCandidates
+	(*DiscardCandidate)(nil),      // 10: roamfs.DiscardCandidate
+	(*ListTrash)(nil),             // 11: roamfs.ListTrash
+	(*TrashReply)(nil),            // 12: roamfs.TrashReply
+	(*DiscardTrash)(nil),          // 13: roamfs.DiscardTrash
+	(*PeerTrash)(nil),             // 14: roamfs.PeerTrash
+	(*TrashKey)(nil),              // 15: roamfs.TrashKey
+	(*ParentLink)(nil),            // 16: roamfs.ParentLink
+	(*Inode)(nil),                 // 17: roamfs.Inode
+	(*Slice)(nil),                 // 18: roamfs.Slice
+	(*Extent)(nil),                // 19: roamfs.Extent
 }
 var file_trash_proto_depIdxs = []int32{
-	14, // 0: roamfs.TrashEntry.key:type_name -> roamfs.TrashKey
-	15, // 1: roamfs.TrashEntry.link:type_name -> roamfs.ParentLink
+	15, // 0: roamfs.TrashEntry.key:type_name -> roamfs.TrashKey
+	16, // 1: roamfs.TrashEntry.link:type_name -> roamfs.ParentLink
 	0,  // 2: roamfs.TrashEntry.reason:type_name -> roamfs.TrashReason
-	16, // 3: roamfs.TrashEntry.inode:type_name -> roamfs.Inode
-	16, // 4: roamfs.TrashEntry.directory:type_name -> roamfs.Inode
+	17, // 3: roamfs.TrashEntry.inode:type_name -> roamfs.Inode
+	17, // 4: roamfs.TrashEntry.directory:type_name -> roamfs.Inode
 	3,  // 5: roamfs.TrashEntry.linked_content:type_name -> roamfs.LinkedContentKey
-	17, // 6: roamfs.TrashContent.slices:type_name -> roamfs.Slice
-	10, // 7: roamfs.TrashRequest.list_entries:type_name -> roamfs.ListTrash
-	8,  // 8: roamfs.TrashRequest.list_candidates:type_name -> roamfs.ListDiscardCandidates
-	12, // 9: roamfs.TrashRequest.discard:type_name -> roamfs.DiscardTrash
-	13, // 10: roamfs.TrashRequest.announce:type_name -> roamfs.PeerTrash
-	1,  // 11: roamfs.ListDiscardCandidates.class:type_name -> roamfs.DiscardClass
-	18, // 12: roamfs.DiscardCandidate.extents:type_name -> roamfs.Extent
-	15, // 13: roamfs.ListTrash.links:type_name -> roamfs.ParentLink
-	2,  // 14: roamfs.TrashReply.entries:type_name -> roamfs.TrashEntry
-	5,  // 15: roamfs.TrashReply.content:type_name -> roamfs.TrashContent
-	18, // 16: roamfs.TrashReply.extents:type_name -> roamfs.Extent
-	7,  // 17: roamfs.TrashReply.usage:type_name -> roamfs.TrashUsage
-	9,  // 18: roamfs.TrashReply.candidates:type_name -> roamfs.DiscardCandidate
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 6: roamfs.TrashContent.slices:type_name -> roamfs.Slice
+	11, // 7: roamfs.TrashRequest.list_entries:type_name -> roamfs.ListTrash
+	9,  // 8: roamfs.TrashRequest.list_candidates:type_name -> roamfs.ListDiscardCandidates
+	13, // 9: roamfs.TrashRequest.discard:type_name -> roamfs.DiscardTrash
+	14, // 10: roamfs.TrashRequest.announce:type_name -> roamfs.PeerTrash
+	7,  // 11: roamfs.TrashRequest.find_existing:type_name -> roamfs.TrashNumbers
+	15, // 12: roamfs.TrashRequest.foreign_discards:type_name -> roamfs.TrashKey
+	1,  // 13: roamfs.ListDiscardCandidates.class:type_name -> roamfs.DiscardClass
+	19, // 14: roamfs.DiscardCandidate.extents:type_name -> roamfs.Extent
+	16, // 15: roamfs.ListTrash.links:type_name -> roamfs.ParentLink
+	2,  // 16: roamfs.TrashReply.entries:type_name -> roamfs.TrashEntry
+	5,  // 17: roamfs.TrashReply.content:type_name -> roamfs.TrashContent
+	19, // 18: roamfs.TrashReply.extents:type_name -> roamfs.Extent
+	8,  // 19: roamfs.TrashReply.usage:type_name -> roamfs.TrashUsage
+	10, // 20: roamfs.TrashReply.candidates:type_name -> roamfs.DiscardCandidate
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_trash_proto_init() }
@@ -1441,6 +1567,7 @@ func file_trash_proto_init() {
 		(*TrashRequest_ListCandidates)(nil),
 		(*TrashRequest_Discard)(nil),
 		(*TrashRequest_Announce)(nil),
+		(*TrashRequest_FindExisting)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1448,7 +1575,7 @@ func file_trash_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_trash_proto_rawDesc), len(file_trash_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,6 +32,8 @@ const (
 	heldTrashPollInterval = 200 * time.Millisecond
 	// maxDiscardWaitTime bounds the wait of a put without progress. It outlasts the deletion of a removed file.
 	maxDiscardWaitTime = 2 * fragment.OrphanTimeout
+	// maxVerdictWaitTime leaves such a put the time for further entries.
+	maxVerdictWaitTime = maxDiscardWaitTime * 3 / 4
 	// earlyAuditTimeout keeps a put from waiting for the verdicts of a site that is cut off.
 	earlyAuditTimeout = time.Second
 )
@@ -57,6 +59,8 @@ type trashState struct {
 	isFreeing atomic.Bool
 	// offlineSince is the clock.Instant from which the node has had replicas on an offline disk, or 0.
 	offlineSince atomic.Int64
+	// blockedCopyBytes is the last argument of SetBlockedCopyBytes.
+	blockedCopyBytes atomic.Int64
 
 	// mutex lets one discard run at a time, so that concurrent puts do not each discard for the same lack of space. It guards the rest.
 	mutex sync.Mutex
@@ -66,6 +70,8 @@ type trashState struct {
 	// unauditedClaims are those of discarded entries on which no verdict has come. Until auditDeadline, no further entry is discarded.
 	unauditedClaims []*pb.ExtentClaim
 	auditDeadline   clock.Instant
+	// isOrphanExtent has those of them that a file keeps for some seconds, so that only a release counts as their verdict.
+	isOrphanExtent map[block.ID]bool
 }
 
 // spaceTarget is an amount of space that should be available.
@@ -103,6 +109,12 @@ func (service *Service) mayHaveTrash() bool {
 // AwaitsDiscard returns pb.Capacity.AwaitsDiscard. It does no I/O.
 func (service *Service) AwaitsDiscard() bool {
 	return !service.HasFreeSpace() && service.trash.isFreeing.Load()
+}
+
+// SetBlockedCopyBytes makes the node discard trash for a copy of byteCount bytes that the planner does not start, or ends that with 0.
+// The planner's account lacks the bytes that only several entries together keep.
+func (service *Service) SetBlockedCopyBytes(byteCount int64) {
+	service.trash.blockedCopyBytes.Store(byteCount)
 }
 
 // awaitsDisk returns pb.Capacity.AwaitsDisk.
@@ -171,6 +183,9 @@ func (service *Service) discardTrashInAdvance(ctx context.Context) error {
 			isFreeing = isFreeing || outcome == outcomeDelayed
 		}
 	}
+	if byteCount := service.trash.blockedCopyBytes.Load(); byteCount > 0 {
+		service.reachTarget(ctx, spaceTarget{service.space.measureDataLevel, trashHeadroomPercent, byteCount, true})
+	}
 	// HasFreeSpace must not lag behind isFreeing.
 	defer service.trash.isFreeing.Store(isFreeing)
 	if service.trash.isFreeing.Load() {
@@ -229,7 +244,13 @@ func (service *Service) freeTrash(ctx context.Context, target spaceTarget) disca
 		return outcomeDelayed
 	}
 	service.config.Logger.Info("discarding trash for lack of space", "entry_count", len(entries), "missing_bytes", demand.ByteCount)
-	state.unauditedClaims, state.auditDeadline = trash.Discard(ctx, entries), clock.Now().Add(maxDiscardWaitTime)
+	state.unauditedClaims, state.auditDeadline = trash.Discard(ctx, entries), clock.Now().Add(maxVerdictWaitTime)
+	state.isOrphanExtent = map[block.ID]bool{}
+	for _, entry := range entries {
+		for _, extent := range entry.Extents {
+			state.isOrphanExtent[block.GetID(extent)] = entry.KeepsOrphan
+		}
+	}
 	for batch := range slices.Chunk(state.unauditedClaims, extentrpc.MaxBatchLength) {
 		service.distributeHints(ctx, batch)
 	}
@@ -315,7 +336,7 @@ func (service *Service) freeDiscardedExtents(ctx context.Context) discardOutcome
 		verdicts := service.getVerdicts(auditContext, audit.Claims)
 		cancel()
 		for index, verdict := range verdicts {
-			if verdict == pb.ExtentVerdict_EXTENT_VERDICT_UNKNOWN {
+			if verdict == pb.ExtentVerdict_EXTENT_VERDICT_UNKNOWN || !store.IsRelease(verdict) && service.trash.isOrphanExtent[block.GetID(audit.Claims[index].Extent)] {
 				service.trash.unauditedClaims = append(service.trash.unauditedClaims, audit.Claims[index])
 			}
 		}

@@ -99,14 +99,14 @@ func (replica *mapReplica) proposePlan() {
 		return
 	}
 	current := replica.getCommittedMap()
-	if next := sitemap.Plan(current, replica.collectReports(current), replica.node.clusterFile.GetReplacementTimeout()); next != nil {
+	if next := sitemap.Plan(current, replica.node.collectReports(current), replica.node.clusterFile.GetReplacementTimeout()); next != nil {
 		replica.isProposing = true
 		replica.group.Propose(replica.term, state.Encode(next), func(any, error) { replica.isProposing = false })
 	}
 }
 
-func (replica *mapReplica) collectReports(siteMap *pb.SiteMap) map[uint32]sitemap.NodeReport {
-	peers, now := replica.node.announcer.getPeers(), clock.Now()
+func (node *Node) collectReports(siteMap *pb.SiteMap) map[uint32]sitemap.NodeReport {
+	peers, now := node.announcer.getPeers(), clock.Now()
 	reports := make(map[uint32]sitemap.NodeReport, len(siteMap.Nodes))
 	for _, member := range siteMap.Nodes {
 		if peer, hasReported := peers[member.Number]; hasReported && peer.heardAt != 0 {
@@ -115,7 +115,7 @@ func (replica *mapReplica) collectReports(siteMap *pb.SiteMap) map[uint32]sitema
 				Capacity: peer.update.Capacity, Rack: peer.update.Rack,
 			}
 		} else {
-			reports[member.Number] = sitemap.NodeReport{SilentFor: now.Sub(replica.node.startedAt), IsUnknown: true}
+			reports[member.Number] = sitemap.NodeReport{SilentFor: now.Sub(node.startedAt), IsUnknown: true}
 		}
 	}
 	return reports

@@ -111,6 +111,7 @@ func (node *Node) checkSpace() {
 	if err := node.extents.MeasureSpace(); err != nil {
 		node.logger.Error("cannot measure the free space", "error", err)
 	}
+	node.extents.SetBlockedCopyBytes(node.computeBlockedCopyBytes())
 	monitor, isFull := &node.space, !node.extents.HasFreeSpace()
 	if awaitsDiscard := node.extents.AwaitsDiscard(); awaitsDiscard != monitor.awaitedDiscard {
 		monitor.awaitedDiscard = awaitsDiscard
@@ -133,6 +134,20 @@ func (node *Node) checkSpace() {
 		monitor.flushedAt = now
 		node.host.StartFlush()
 	}
+}
+
+// computeBlockedCopyBytes returns the size of an extent group if the node would repair one but for its space, and otherwise 0.
+func (node *Node) computeBlockedCopyBytes() int64 {
+	siteMap := node.watcher.GetMap()
+	if sitemap.CountInactiveExtentVoters(siteMap) == 0 {
+		return 0
+	}
+	for _, repair := range sitemap.ListBlockedRepairs(siteMap, node.collectReports(siteMap)) {
+		if repair.Successor == node.number {
+			return int64(repair.ByteCount)
+		}
+	}
+	return 0
 }
 
 // getLogLimit leaves the Raft log half of the space that no extent has taken. The rest is for the databases.

@@ -104,6 +104,8 @@ type BlockedRepair struct {
 	Set *pb.ReplicaSet
 	// Successor is the node that Plan would choose if all had space.
 	Successor uint32
+	// ByteCount is the estimated size of the copy.
+	ByteCount uint64
 }
 
 // ListBlockedRepairs returns the repairs that Plan does not start, given the same arguments, because no node has space.
@@ -116,7 +118,7 @@ func ListBlockedRepairs(siteMap *pb.SiteMap, reports map[uint32]NodeReport) (rep
 			continue
 		}
 		if chosen := plan.chooseMove(set, plan.chooseInactiveVoter(set), false); chosen.lacksSpace {
-			repairs = append(repairs, BlockedRepair{Set: set, Successor: chosen.learner.Number})
+			repairs = append(repairs, BlockedRepair{Set: set, Successor: chosen.learner.Number, ByteCount: plan.groupBytes})
 		}
 	}
 	return repairs
