@@ -232,6 +232,15 @@ check_mutant trash-content-after-discard RandomTrash 'of a file that it does not
   protocol/state/trashsharing.go '!state.IsOwned(file)' 'file == 0'
 
 check_mutant trash-keeps-foreign-extent TrashKeepsExtent 'references the missing extent' \
-  protocol/shard/trash.go '!slices.ContainsFunc(inode.ForeignTrash, mayExist)' 'mayExist != nil'
+  protocol/shard/trashforeign.go '!slices.ContainsFunc(inode.ForeignTrash, mayExist)' 'mayExist != nil'
+
+check_mutant discard-needs-verdict RandomDiscards 'useless discard' \
+  protocol/discard/queue.go 'isHeld || states[index] == ExtentFreeable' 'isHeld || states[index] != ExtentAbsent'
+
+check_mutant discard-meets-demand RandomDiscards 'useless discard' \
+  protocol/discard/select.go 'return Selection{IsIncomplete: search.isIncomplete}' 'break'
+
+check_mutant discard-audit-ignores-trash RandomDiscards 'wrong estimate' \
+  protocol/shard/audit.go 'if !ignoresTrash {' 'if true {'
 
 wait_for_mutants

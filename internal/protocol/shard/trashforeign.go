@@ -13,6 +13,9 @@ import (
 // Trash entries with extents at another site, as after the removal of a large file during its move. That site counts those
 // as its trash, and has the entries discarded when it needs the space.
 
+// unknownMaxExtentBytes exceeds any demand, and does not overflow in a sum over all shards and sites.
+const unknownMaxExtentBytes = 1 << 46
+
 // readContent returns nil if the entry with key has been discarded or lost. isKnown is false if its site does not answer.
 func (trash *trashManager) readContent(key *pb.TrashKey) (content *pb.TrashContent, isKnown bool) {
 	request := &pb.TrashRequest{Site: key.Site, Kind: &pb.TrashRequest_ReadContent{ReadContent: key.Number}}
@@ -143,7 +146,7 @@ func (trash *trashManager) findExisting(site uint32, numbers []uint64) []uint64 
 func (trash *trashManager) listForeignUsage() (usage []*pb.TrashUsage) {
 	for _, peer := range trash.peers.all {
 		if byteCount := trash.peers.getSpace(peer.site).GetForeignTrashBytes(); byteCount > 0 {
-			usage = append(usage, &pb.TrashUsage{Site: peer.site, ExtentBytes: byteCount, MaxExtentBytes: byteCount})
+			usage = append(usage, &pb.TrashUsage{Site: peer.site, ExtentBytes: byteCount, MaxExtentBytes: unknownMaxExtentBytes})
 		}
 	}
 	return usage

@@ -161,9 +161,7 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 		if isSharedByName && entry.ForeignSites == 0 && len(encodedContent) > 0 {
 			edit.addLinkedContent(entry, inode)
 		}
-		if !isSharedByName {
-			entry.ForeignBytes = sumForeignBytes(entry, extents)
-		}
+		entry.ForeignBytes = sumForeignBytes(entry, extents, isSharedByName)
 		entry.TracksReferences = !isSharedByName && entry.ExtentBytes > 0
 		entry.RowBytes = computeTrashRowBytes(entry) + uint64(len(encodedContent)+trashKeyBytes*len(extents))
 		if sharesContent {

@@ -36,12 +36,15 @@ func (state *machine) countTrashEntry(entry *pb.TrashEntry, isPresent bool) {
 }
 
 // sumForeignBytes returns TrashEntry.foreign_bytes for entry, which has extents.
-func sumForeignBytes(entry *pb.TrashEntry, extents []*pb.Extent) []uint64 {
+func sumForeignBytes(entry *pb.TrashEntry, extents []*pb.Extent, isSharedByName bool) []uint64 {
 	byteCounts := make([]uint64, bits.Len32(entry.ForeignSites))
 	for _, extent := range extents {
-		if entry.ForeignSites&(1<<extent.Site) != 0 && extent.ClaimFile == entry.Inode.Id {
+		if entry.ForeignSites&(1<<extent.Site) != 0 && extent.ClaimFile == entry.Inode.Id && !isSharedByName {
 			byteCounts[extent.Site] += uint64(extent.Length)
 		}
+	}
+	for _, site := range fragment.ListSites(entry.ForeignSites) {
+		byteCounts[site] = max(byteCounts[site], 1)
 	}
 	return byteCounts
 }

@@ -162,7 +162,8 @@ type TrashEntry struct {
 	IsDiscarded bool `protobuf:"varint,462,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	// linked_content, if present, is the key of the LinkedContent that it uses.
 	LinkedContent *LinkedContentKey `protobuf:"bytes,463,opt,name=linked_content,json=linkedContent,proto3" json:"linked_content,omitempty"`
-	// foreign_bytes is indexed by site. It is extent_bytes without shared_bytes for each of foreign_sites.
+	// foreign_bytes is indexed by site. It is extent_bytes without shared_bytes for each of foreign_sites, and at least 1
+	// so that the site learns of the entry.
 	ForeignBytes  []uint64 `protobuf:"varint,464,rep,packed,name=foreign_bytes,json=foreignBytes,proto3" json:"foreign_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,4 +1,4 @@
-# A restore took an older version after a clock's step
+# 921: a restore took an older version after a clock's step
 
 **Found** by an independent tester, a model: `test/bugs/finds/record/trash_restore_selects_older_version_after_clock_step.py`. With `--since`, a workstation whose clock was ahead restored nothing.
 

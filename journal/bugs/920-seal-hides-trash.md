@@ -1,4 +1,4 @@
-# A seal hid the earlier trash entries below it
+# 920: a seal hid the earlier trash entries below it
 
 **Found** by an independent tester, a model: `test/bugs/finds/record/seal_hides_earlier_trash_entries.py`. `trash list` no longer showed them, and `unseal` did not bring them back.
 
