@@ -238,6 +238,11 @@ func TestScheduledSnapshotsListOmissionsAndFollowAChmod(t *testing.T) {
 		}
 		return nil
 	})
+	report, err := operator.RunJSON[admin.Status](t.Context(), harness.Program, "status", shot)
+	harness.RequireNoError(t, err)
+	if count := report.Sites[0].Nodes[0].MountCount; int(count) > len(cluster.ReadStatus().Sites[0].Mounts) {
+		t.Errorf("the node counts %d mounts, expected none for the policy", count)
+	}
 	if output, err := runProgramAsUser(ownerID, "cat", snapshot+"/a/public"); err != nil {
 		t.Errorf("the owner reads %q with the error %v", output, err)
 	}

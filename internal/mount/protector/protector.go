@@ -34,18 +34,18 @@ const (
 	maxSmallSnapshotCount = 8
 	volumeCacheBytes      = 32 << 20
 	// closeTimeout bounds the release of a volume's leases, which otherwise expire.
-	closeTimeout = time.Second
+	closeTimeout      = time.Second
+	connectRetryDelay = 2 * time.Second
 )
 
 // Protector implements node.Protector. It has no connection until it has had a policy.
 type Protector struct {
-	connect       func() (*session.Connection, error)
+	connections   connectionPool[*session.Connection]
 	logger        *slog.Logger
 	snapshotSlots volume.SnapshotSlots
 	goroutines    sync.WaitGroup
 
-	mutex      sync.Mutex
-	connection *session.Connection
+	mutex sync.Mutex
 	// workers is indexed by directory. It is nil after Close.
 	workers map[uint64]*worker
 }
@@ -62,8 +62,10 @@ type worker struct {
 // New takes the cluster file and the credentials of the node.
 func New(config *cluster.Config, credentials *pki.Credentials, logger *slog.Logger) *Protector {
 	return &Protector{
-		connect: func() (*session.Connection, error) { return session.ConnectAsNode(config, credentials, logger) },
-		logger:  logger, workers: map[uint64]*worker{},
+		connections: connectionPool[*session.Connection]{
+			connect: func() (*session.Connection, error) { return session.ConnectAsNode(config, credentials, logger) },
+		},
+		logger: logger, workers: map[uint64]*worker{},
 		snapshotSlots: volume.SnapshotSlots{Small: semaphore.NewWeighted(maxSmallSnapshotCount), Large: semaphore.NewWeighted(maxLargeSnapshotCount)},
 	}
 }
@@ -93,22 +95,14 @@ func (protector *Protector) SetDirectories(directories []*pb.Inode) {
 }
 
 func (protector *Protector) startWorkerLocked(directory uint64, policy *pb.Protection) {
-	if protector.connection == nil {
-		connection, err := protector.connect()
-		if err != nil {
-			protector.logger.Error("cannot take scheduled snapshots", "error", err)
-			return
-		}
-		protector.connection = connection
-	}
 	ctx, cancel := context.WithCancel(context.Background())
-	started, connection := &worker{policy: policy, stop: cancel, isStarted: make(chan struct{})}, protector.connection
+	started := &worker{policy: policy, stop: cancel, isStarted: make(chan struct{})}
 	protector.workers[directory] = started
-	protector.goroutines.Go(func() { protector.runSchedule(ctx, connection, directory, started) })
+	protector.goroutines.Go(func() { protector.runSchedule(ctx, directory, started) })
 }
 
 // runSchedule closes its volume during long pauses, so that it keeps neither leases nor manifests.
-func (protector *Protector) runSchedule(ctx context.Context, connection *session.Connection, directory uint64, running *worker) {
+func (protector *Protector) runSchedule(ctx context.Context, directory uint64, running *worker) {
 	markStarted := sync.OnceFunc(func() { close(running.isStarted) })
 	defer markStarted()
 	schedule := sealedtree.NewSchedule(directory, running.policy, func(status *pb.ProtectionStatus) {
@@ -116,9 +110,18 @@ func (protector *Protector) runSchedule(ctx context.Context, connection *session
 		markStarted()
 	})
 	var client *volume.Volume
+	var releaseConnection func()
 	var loggedFailure string
 	for ctx.Err() == nil {
 		if client == nil {
+			connection, release, err := protector.connections.acquireConnection()
+			if err != nil {
+				protector.logger.Error("cannot take scheduled snapshots", "error", err)
+				markStarted()
+				_ = clock.SleepFor(ctx, connectRetryDelay) // The loop checks ctx.
+				continue
+			}
+			releaseConnection = release
 			client = volume.New(volume.Config{Connection: connection, MetadataCacheBytes: volumeCacheBytes, BlockCacheBytes: volumeCacheBytes})
 		}
 		delay, err := client.RunScheduleStep(ctx, schedule, protector.snapshotSlots)
@@ -133,17 +136,18 @@ func (protector *Protector) runSchedule(ctx context.Context, connection *session
 			protector.logger.Warn("a step of a protection policy failed", "path", string(running.status.Load().GetPath()), "error", err)
 		}
 		if delay > sealedtree.CopyPollInterval {
-			closeVolume(client)
+			closeVolume(client, releaseConnection)
 			client = nil
 		}
 		_ = clock.SleepFor(ctx, delay) // The loop checks ctx.
 	}
 	if client != nil {
-		closeVolume(client)
+		closeVolume(client, releaseConnection)
 	}
 }
 
-func closeVolume(client *volume.Volume) {
+func closeVolume(client *volume.Volume, releaseConnection func()) {
+	defer releaseConnection()
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	_ = client.Close(ctx) // It has no writes.
@@ -174,7 +178,5 @@ func (protector *Protector) Close() {
 	protector.workers = nil
 	protector.mutex.Unlock()
 	protector.goroutines.Wait()
-	if protector.connection != nil {
-		protector.connection.Close()
-	}
+	protector.connections.Close()
 }

@@ -13,6 +13,9 @@ const mountRoleProtocol = "roamfs-mount-role"
 // UseMountRole makes an endpoint with a node's certificate a mount of that node's site, for itself and for its peers. It must precede the first connection.
 func (endpoint *Endpoint) UseMountRole() { endpoint.usesMountRole = true }
 
+// IsNodeClient reports whether the peer has a node's certificate, and the role of a mount.
+func (conn *Conn) IsNodeClient() bool { return conn.certified.Role != conn.identity.Role }
+
 func convertToMount(identity pki.Identity) pki.Identity {
 	if identity.Role == pki.RoleNode {
 		identity.Role, identity.Node = pki.RoleMount, 0

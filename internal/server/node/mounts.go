@@ -72,11 +72,12 @@ func (table *mountTable) isBound(route mountRoute, conn *transport.Conn) bool {
 	return table.connByRoute[route] == conn
 }
 
+// getCount leaves out the clients that take the scheduled snapshots.
 func (table *mountTable) getCount() (mountCount int) {
 	table.mutex.RLock()
 	defer table.mutex.RUnlock()
-	for route := range table.connByRoute {
-		if !route.isHeartbeat {
+	for route, conn := range table.connByRoute {
+		if !route.isHeartbeat && !conn.IsNodeClient() {
 			mountCount++
 		}
 	}
