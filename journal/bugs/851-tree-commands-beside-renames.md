@@ -9,6 +9,6 @@ If one differs, the walk repeats for the entries that it has not changed, under 
 
 **Options.** Reporting `ENOENT` for each renamed entry, as coreutils does, leaves the second case silent. Always walking twice needs a round trip for each level.
 
-**Cost.** One round trip, one `Inspect` for each 512 directories of a shard, and 8 bytes of memory for each entry.
+**Cost.** One round trip, one `Inspect` for each 512 directories of a shard, and 8 bytes of memory for each entry. `bench regression tree-commands` on shared cores: `chmod -R` takes 367 ms instead of 292 ms, and `rm -r` is unchanged.
 
 **Test.** `TestTreeCommandsReportTheTruthBesideRenames`.

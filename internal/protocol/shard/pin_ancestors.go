@@ -78,6 +78,7 @@ func (pins *pinHolder) pinDirectory(directory uint64) (pin *pb.Inode, failure *p
 	if failure.Code != pb.Code_CODE_GONE && failure.Code != pb.Code_CODE_ERRNO {
 		return nil, failure
 	}
+	pins.onRemovedDirectory(directory)
 	if pins.view.GetPin(directory) != nil {
 		pins.dropPins([]uint64{directory}) // The record of a revocation would keep the pin request.
 	}

@@ -41,6 +41,8 @@ type pinHolder struct {
 	// pinCollectionInterval and lastPinActivity pace collectPins.
 	pinCollectionInterval time.Duration
 	lastPinActivity       uint64
+	// onRemovedDirectory follows a pin request that has found its directory deleted, or an orphan.
+	onRemovedDirectory func(directory uint64)
 }
 
 func newPinHolder(

@@ -37,6 +37,7 @@ type totalsKeeper struct {
 func newTotalsKeeper(term *termContext, peers *peerSet, rpc *rpcClient, pins *pinHolder) *totalsKeeper {
 	keeper := &totalsKeeper{termContext: term, peers: peers, rpc: rpc, pins: pins}
 	keeper.rollup = treeusage.NewRollup(term.config.Shard, term.config.ShardCount, term.config.Term, keeper, term.env.Now())
+	pins.onRemovedDirectory = keeper.rollup.RecordRemoval
 	return keeper
 }
 

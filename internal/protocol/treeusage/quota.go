@@ -34,6 +34,8 @@ type quotaState struct {
 	window [windowLength]map[uint32]state.Totals
 	// reserves has the share of each site that has not answered since its element of latest.
 	reserves map[uint32]state.Totals
+	// answers has those that are less than a window old.
+	answers map[uint32]*peerAnswer
 	// reached is the result of getReachedLimits at the last sample, with the answers of the other sites since.
 	reached LimitSet
 }
@@ -57,9 +59,7 @@ func (quota *quotaState) sumConfirmedTotals() state.Totals {
 	sum := sumTotals(state.Totals{}, quota.reserves)
 	for site, lowest := range quota.latest {
 		for _, sample := range quota.window {
-			earlier := sample[site]
-			lowest.ByteCount, lowest.ByteCarry = min(lowest.GetClampedBytes(), earlier.GetClampedBytes()), 0
-			lowest.FileCount, lowest.DirectoryCount = min(lowest.FileCount, earlier.FileCount), min(lowest.DirectoryCount, earlier.DirectoryCount)
+			lowest = getLowerTotals(lowest, sample[site])
 		}
 		sum = sum.Add(lowest)
 	}
@@ -71,6 +71,7 @@ func (rollup *Rollup) SampleQuotas(now clock.Instant) {
 	for _, directory := range rollup.ListQuotas() {
 		quota := rollup.quotas[directory]
 		previousTotals, previousLimits := quota.sumConfirmedTotals(), quota.reached
+		quota.discountSilentSites()
 		copy(quota.window[:], quota.window[1:])
 		quota.window[windowLength-1] = maps.Clone(quota.latest)
 		if quota.reached = quota.getReachedLimits(); quota.reached != previousLimits || quota.sumConfirmedTotals() != previousTotals {
@@ -86,7 +87,7 @@ func (rollup *Rollup) updateQuota(directory uint64, inode *pb.Inode) {
 	case inode.GetQuota() != nil && quota != nil:
 		quota.limits = inode.Quota
 	case inode.GetQuota() != nil:
-		quota = &quotaState{limits: inode.Quota, latest: map[uint32]state.Totals{}, reserves: map[uint32]state.Totals{}}
+		quota = &quotaState{limits: inode.Quota, latest: map[uint32]state.Totals{}, reserves: map[uint32]state.Totals{}, answers: map[uint32]*peerAnswer{}}
 		rollup.quotas[directory] = quota
 	case inode != nil || rollup.totals[directory].IsZero():
 		delete(rollup.quotas, directory)
@@ -151,6 +152,7 @@ func (rollup *Rollup) SetPeerTotals(directory uint64, site uint32, totals state.
 	if quota == nil {
 		return
 	}
+	quota.recordAnswer(site, totals)
 	if _, isReserved := quota.reserves[site]; isReserved || quota.latest[site] != totals {
 		quota.latest[site] = totals
 		delete(quota.reserves, site)
@@ -168,6 +170,7 @@ func (rollup *Rollup) ReserveShare(directory uint64, site uint32, siteCount int,
 	if _, isReserved := quota.reserves[site]; isReserved {
 		return
 	}
+	delete(quota.answers, site)
 	used := sumTotals(state.Totals{}, quota.latest)
 	quota.reserves[site] = state.Totals{
 		ByteCount: max(0, int64(quota.limits.ByteLimit)-used.GetClampedBytes()) / int64(siteCount),
@@ -184,6 +187,7 @@ func (rollup *Rollup) RetainSites(isMember func(site uint32) bool, now clock.Ins
 		previousCount := len(quota.latest) + len(quota.reserves)
 		maps.DeleteFunc(quota.latest, isRemoved)
 		maps.DeleteFunc(quota.reserves, isRemoved)
+		maps.DeleteFunc(quota.answers, func(site uint32, _ *peerAnswer) bool { return !isMember(site) })
 		if len(quota.latest)+len(quota.reserves) != previousCount {
 			rollup.pending.addDirectory(directory, now)
 		}

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
@@ -47,7 +49,9 @@ type Rollup struct {
 	children    map[uint64]map[uint64]struct{}
 	// unresolved has the directories with a total that wait for a pin, which names their parent.
 	unresolved map[uint64]clock.Instant
-	quotas     map[uint64]*quotaState
+	// removed has the latest arguments of RecordRemoval.
+	removed *simplelru.LRU[uint64, struct{}]
+	quotas  map[uint64]*quotaState
 }
 
 // NewRollup returns the state of a leader that starts at now.
@@ -57,6 +61,8 @@ func NewRollup(shard, shardCount uint32, term uint64, source Source, now clock.I
 		totals: state.TotalsMap{}, directories: map[uint64]directoryState{}, childTotals: state.TotalsMap{},
 		children: map[uint64]map[uint64]struct{}{}, unresolved: map[uint64]clock.Instant{}, quotas: map[uint64]*quotaState{},
 	}
+	const maxRemovedCount = 4096
+	rollup.removed, _ = simplelru.NewLRU[uint64, struct{}](maxRemovedCount, nil) // Only a size below 1 fails.
 	for index := range rollup.links {
 		rollup.links[index].sentOrigin = noChange
 	}
@@ -142,8 +148,13 @@ func (rollup *Rollup) updateDirectory(directory uint64, origin clock.Instant) {
 	if _, isWaiting := rollup.unresolved[directory]; inode != nil || current.passedTotals.IsZero() {
 		origin = findOldestOf(rollup.unresolved, directory, origin)
 		delete(rollup.unresolved, directory)
+	} else if rollup.removed.Contains(directory) {
+		rollup.unresolved[directory] = noChange
 	} else if !isWaiting {
 		rollup.unresolved[directory] = origin
+	}
+	if inode != nil {
+		rollup.removed.Remove(directory)
 	}
 	rollup.updateQuota(directory, inode)
 	if current.passedTotals.IsZero() {
@@ -200,6 +211,14 @@ func (rollup *Rollup) sendExceededLimits(directory uint64, exceeded LimitSet, or
 			sent.exceeded = 0
 		}
 		rollup.sendValue(uint32(shard), directory, sent, origin)
+	}
+}
+
+// RecordRemoval states that directory, which is in this shard, has no parent and will get no pin. Its total then delays no other.
+func (rollup *Rollup) RecordRemoval(directory uint64) {
+	rollup.removed.Add(directory, struct{}{}) // Its total may be yet to arrive.
+	if _, isWaiting := rollup.unresolved[directory]; isWaiting {
+		rollup.unresolved[directory] = noChange
 	}
 }
 

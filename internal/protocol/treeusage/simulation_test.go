@@ -354,3 +354,58 @@ func TestReachedLimitOutlastsAMove(t *testing.T) {
 		expectLimits("while a later move counts twice", 0)
 	}
 }
+
+func TestSilentSiteDoesNotKeepCountingWhatHasArrivedFromIt(t *testing.T) {
+	const source, size, limit = 2, 600, 1000
+	for delayCount := range 3 { // The arrival precedes the source's last answer by that many samples.
+		site := newSite(0)
+		site.addInode(false)
+		file, root := site.ids[1], fragment.RootID
+		site.changeInode(file, func(inode *pb.Inode) { inode.Size = 0 })
+		site.changeInode(root, func(inode *pb.Inode) { inode.Quota = &pb.Quota{ByteLimit: limit} })
+		site.runUntilCurrent()
+		rootLeader := site.leaders[fragment.GetShard(root)]
+		pollSource := func(count int) {
+			for range count {
+				rootLeader.SampleQuotas(site.now)
+				rootLeader.SetPeerTotals(root, source, state.Totals{ByteCount: size}, site.now)
+			}
+		}
+		pollSource(2 * windowLength)
+		rootLeader.receiveValue(&rootLeader.links[(rootLeader.shard+1)%testShardCount], root, value{totals: state.Totals{ByteCount: size, FileCount: 1}}, site.now)
+		rootLeader.ProcessChanges(100, site.now)
+		pollSource(delayCount)
+		for sampleCount := range 3 * windowLength {
+			if rootLeader.SampleQuotas(site.now); sampleCount == windowLength+1 {
+				rootLeader.ReserveShare(root, source, 2, site.now)
+			}
+			if reached := rootLeader.GetReachedLimits(root); reached != 0 {
+				t.Fatalf("with a delay of %d samples, %d of %d bytes have reached the limits %d after %d samples", delayCount, size, limit, reached, sampleCount)
+			}
+		}
+	}
+}
+
+func TestRemovedDirectoryDelaysNoTotals(t *testing.T) {
+	const directory = fragment.RootID
+	for _, isCountedFirst := range []bool{true, false} {
+		rollup := NewRollup(0, 1, 1, pinlessSource{}, 0)
+		countAt := func(now clock.Instant) {
+			rollup.AddChanges([]uint64{directory}, now)
+			rollup.ProcessChanges(100, now)
+		}
+		if isCountedFirst {
+			countAt(1)
+		}
+		rollup.RecordRemoval(directory)
+		if countAt(100); rollup.GetOldestChange() != 100 {
+			t.Errorf("the oldest change is at %d (counted first: %t), expected 100", rollup.GetOldestChange(), isCountedFirst)
+		}
+	}
+}
+
+// pinlessSource has one file in each directory, and no directory.
+type pinlessSource struct{}
+
+func (pinlessSource) GetDirectTotals(uint64) state.Totals { return state.Totals{FileCount: 1} }
+func (pinlessSource) GetOwnedOrPinned(uint64) *pb.Inode   { return nil }

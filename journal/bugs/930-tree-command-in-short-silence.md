@@ -1,4 +1,4 @@
-# A tree command failed when one link or node failed
+# Bug 930: a tree command failed when one link or node failed
 
 **Found by** an independent tester (a model). `roamfs chmod -R` exited with 1 after a silence of 1.5 s, which other calls survive.
 
