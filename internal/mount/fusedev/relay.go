@@ -31,6 +31,9 @@ const (
 // relayStallTimeout is how long the serving process waits for one relayed request before it kills the relaying process.
 const relayStallTimeout = time.Second
 
+// idlePollCount is the number of polls without a request after which the write-backs count as ended.
+const idlePollCount = 20
+
 // relayHeader is the start of the queue. The requests follow it without gaps, and keep their offsets.
 type relayHeader struct {
 	// Only the first receiptCount of receipts have been used.
@@ -69,6 +72,8 @@ type Relay struct {
 	cloneDescriptors  []int
 	referencedUniques map[uint64]uint64
 	relayedReads      relayedReads
+	// busyPollCount is the number of empty polls that IsWritingBack still outlasts.
+	busyPollCount atomic.Int32
 
 	// These belong to the serving process. mutex is held while requests are taken.
 	mutex       sync.Mutex
@@ -192,12 +197,19 @@ func (relay *Relay) RelayRequests(isNeeded func() bool) {
 	thread, _ := procfs.GetOwnThread() // Without it, recoverRequest waits for RecordExit.
 	relay.header.relayThread.Store(uint32(thread))
 	descriptor := int(relay.device.Fd())
+	defer relay.busyPollCount.Store(0)
 	for isNeeded() {
 		if !relay.relayRequest(descriptor) {
-			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, pollTimeoutMs) // The next read reports a failure.
+			// The next read reports a failure.
+			if readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, pollTimeoutMs); readyCount == 0 && relay.IsWritingBack() {
+				relay.busyPollCount.Add(-1)
+			}
 		}
 	}
 }
+
+// IsWritingBack reports whether RelayRequests has just answered a write-back. The time in which it gets no processor does not count.
+func (relay *Relay) IsWritingBack() bool { return relay.busyPollCount.Load() > 0 }
 
 // relayRequest reports whether the device had a request.
 func (relay *Relay) relayRequest(descriptor int) (isFound bool) {
@@ -230,6 +242,7 @@ func (relay *Relay) forwardMessage(descriptor int) {
 	case isWriteBack(request):
 		_, data := ParseInput[fuse.WriteIn](request)
 		answerWriteBack(descriptor, request.Unique, uint32(len(data)))
+		relay.busyPollCount.Store(idlePollCount)
 	case isPageRead(request):
 		relay.relayedReads.addRequest(descriptor, request)
 	}

@@ -13,6 +13,9 @@ const (
 	splitCount     = 16
 	// Each notification in progress takes a thread. Whole files and parts each get maxThreadCount.
 	maxThreadCount = 2048
+	// maxWritingThreadCount replaces it for parts while dirty pages are written back. Nested ranges wait for the same pages, and
+	// each write-back wakes all their threads: 2,048 took five times as long (journal/bugs/311-dirty-pages-of-a-paused-mount.md).
+	maxWritingThreadCount = 128
 )
 
 // notifier is the part of *fusedev.Device that the watchdog uses for a file.
@@ -28,10 +31,11 @@ type dropper struct {
 	kernel notifier
 	// These semaphores count the notifications in progress.
 	fileThreads, partThreads chan struct{}
+	isWritingBack            func() bool
 }
 
-func newDropper(kernel notifier) *dropper {
-	return &dropper{kernel: kernel, fileThreads: make(chan struct{}, maxThreadCount), partThreads: make(chan struct{}, maxThreadCount)}
+func newDropper(kernel notifier, isWritingBack func() bool) *dropper {
+	return &dropper{kernel: kernel, isWritingBack: isWritingBack, fileThreads: make(chan struct{}, maxThreadCount), partThreads: make(chan struct{}, maxThreadCount)}
 }
 
 // dropPages returns when the pages of nodeID from offset on are dropped. Those that no request blocks go first.
@@ -42,6 +46,9 @@ func (dropper *dropper) dropPages(nodeID, offset uint64) {
 
 // dropRange takes page numbers. ctx ends when a range that contains this one is dropped.
 func (dropper *dropper) dropRange(ctx context.Context, threads chan struct{}, nodeID uint64, start, end int64) {
+	for threads == dropper.partThreads && len(threads) >= maxWritingThreadCount && dropper.isWritingBack() && ctx.Err() == nil {
+		time.Sleep(blockedTimeout)
+	}
 	select {
 	case threads <- struct{}{}:
 		defer func() { <-threads }()

@@ -49,7 +49,7 @@ func runWatchdog(memory *sharedMemory, device *fusedev.Device, relay *fusedev.Re
 	signal.Notify(stop, stopSignal)
 	signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGPIPE) // A service manager signals both processes.
 	fmt.Print(readyLine)
-	watcher := &watcher{memory: memory, dropper: newDropper(device), relay: relay}
+	watcher := &watcher{memory: memory, dropper: newDropper(device, relay.IsWritingBack), relay: relay}
 	for !watcher.isStopping.Load() {
 		nextDeadline := watcher.claimSlots(clock.Now())
 		select {

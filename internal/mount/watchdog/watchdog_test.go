@@ -3,6 +3,7 @@ package watchdog
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,7 +72,7 @@ func runWithArmedFile(t *testing.T, test func(*testing.T, *Table, *Slot, *watche
 			kernel.isLocked[page] = false
 		}
 		table.Arm(slot, testNodeID, testExpiry)
-		watcher := &watcher{memory: table.memory, dropper: newDropper(kernel), relay: idleRelay{}}
+		watcher := &watcher{memory: table.memory, dropper: newDropper(kernel, func() bool { return false }), relay: idleRelay{}}
 		test(t, table, slot, watcher, kernel)
 		watcher.revocations.Wait()
 	})
@@ -154,3 +155,21 @@ func (idleRelay) RelayRequests(func() bool) {}
 func (idleRelay) CancelReplies(uint64) {}
 
 func (idleRelay) FindPageRead(uint64, uint64) uint64 { return 0 }
+
+func TestDropUsesFewThreadsUntilTheWriteBacksEnd(t *testing.T) {
+	runWithArmedFile(t, func(t *testing.T, _ *Table, _ *Slot, _ *watcher, kernel *fakeKernel) {
+		var isWritingBack atomic.Bool
+		isWritingBack.Store(true)
+		for page := range int64(500) {
+			kernel.isLocked[2*page] = true
+		}
+		defer close(kernel.unlock)
+		dropper := newDropper(kernel, isWritingBack.Load)
+		go dropper.dropPages(testNodeID, 0)
+		if time.Sleep(claimMargin); len(dropper.partThreads) > 2*maxWritingThreadCount {
+			t.Errorf("%d notifications are in progress, expected about %d", len(dropper.partThreads), maxWritingThreadCount)
+		}
+		isWritingBack.Store(false)
+		kernel.expectState(t, 500, 0)
+	})
+}
