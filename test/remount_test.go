@@ -277,3 +277,20 @@ os.close(file)`
 	run.readProcess()
 	harness.RequireNoError(t, errors.Join(input.Close(), writer.Wait(), harness.CheckContent(run.GetPath("tokyo-1", "file"), []byte("before and after"))))
 }
+
+func TestTakeoverAppliesTheReadAhead(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can set the read-ahead")
+	}
+	run := startRemountRun(t)
+	expectOutput(t, run.newTakeoverCommand("--read-ahead-kib", "1024"), true, "")
+	run.readProcess()
+	expectOutput(t, exec.Command("sh", "-c", `cat /sys/class/bdi/$(mountpoint -d "$0")/read_ahead_kb`, run.mountPoint), true, "1024\n")
+}
+
+func TestTakeoverNeedsANode(t *testing.T) {
+	run := startRemountRun(t)
+	harness.RequireNoError(t, run.ControlProcess(sim.KindNode, "vancouver-1", sim.ActionKill))
+	expectOutput(t, run.newTakeoverCommand(), false, "no node of the site in the cluster file has answered")
+	harness.RequireNoError(t, syscall.Kill(run.process, 0))
+}

@@ -29,9 +29,9 @@ type visibilityRun struct {
 	adminFlags []string
 }
 
-func startVisibilityRun(t *testing.T) *visibilityRun {
+func startVisibilityRun(t *testing.T, flags ...string) *visibilityRun {
 	run := &visibilityRun{t: t, Cluster: harness.NewCluster(t)}
-	run.RunSimCommand("up", "--detach", "--sites", "2", "--nodes-per-site", "1", "--mounts-per-site", "2", "--shards", "4")
+	run.RunSimCommand(append([]string{"up", "--detach", "--sites", "2", "--nodes-per-site", "1", "--mounts-per-site", "2", "--shards", "4"}, flags...)...)
 	run.RunSimCommand("link", "vancouver", "tokyo", "--rtt", "4ms")
 	status := run.ReadStatus()
 	run.adminFlags = []string{"--cluster", status.AdminClusterPath, "--cert", status.AdminCertificatePath}
@@ -282,4 +282,16 @@ func TestAuditLogHasWholePathsOfASubdirectoryMountAfterATakeover(t *testing.T) {
 	expectOutput(t, exec.Command(string(harness.Program), "seal", fixture.getPath("shot"), "--as", fixture.getPath("snapshot"), "--wait"), true, "")
 	expectOutput(t, exec.Command(string(harness.Program), "audit", "--json", fixture.getPath("shot")), true, `"command": "seal"`)
 	fixture.stopProcess(syscall.SIGTERM)
+}
+
+func TestEvictionEndsTheWaitsForAHeal(t *testing.T) {
+	run := startVisibilityRun(t, "--on-unreachable", "wait")
+	run.RunCommand(append([]string{"evict", "tokyo-1"}, run.adminFlags...)...)
+	harness.WaitUntil(t, "a read fails after the end of the leases", func() error {
+		output, err := exec.Command("timeout", "--signal=KILL", "30", "env", "LC_ALL=C", "cat", run.GetPath("tokyo-1", "scene")).CombinedOutput()
+		if !strings.Contains(string(output), "No route to host") {
+			return fmt.Errorf("cat printed %q: %w", output, err)
+		}
+		return nil
+	})
 }

@@ -130,7 +130,7 @@ func (process *mountProcess) newServedMount(attached *fusefs.Mount, mounted *vol
 	served := &servedMount{attached: attached, mounted: mounted, handovers: make(control.Handovers)}
 	attached.HasStrictStat = process.hasStrictStat
 	attached.HasCachedReads, attached.AllowsUntraceableCallers = process.hasCachedReads, process.allowsUntraceableCallers
-	attached.WaitsForHeal = bool(process.onUnreachable)
+	attached.WaitsForHeal, attached.IsEvicted = bool(process.onUnreachable), process.connection.IsEvicted
 	attached.GetCachedPath, attached.ServeOtherXattr = mounted.GetCachedPath, served.handovers.ServeXattr
 	attached.SetExitCommand(process.getExitReportArguments(mounted.GetMountID()))
 	if mounted.HasRootSquash() {

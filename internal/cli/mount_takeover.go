@@ -42,6 +42,9 @@ func (process *mountProcess) listFixedSettings() (map[string]string, error) {
 
 // takeOver returns the mount once its present process can no longer resume. ReportStart and Close of that must follow.
 func (process *mountProcess) takeOver(ctx context.Context) (_ *servedMount, _ *remount.Predecessor, err error) {
+	if err := process.connection.RequireNode(ctx); err != nil {
+		return nil, nil, err
+	}
 	predecessor, err := remount.Connect(func(socketName string) error {
 		_, err := control.Takeover.Invoke(ctx, process.mountPoint, control.TakeoverParameters{SocketName: socketName}, nil)
 		return err
@@ -68,6 +71,9 @@ func (process *mountProcess) takeOver(ctx context.Context) (_ *servedMount, _ *r
 	served, err := process.receiveMount(ctx, predecessor, attached)
 	if err != nil {
 		return nil, nil, errors.Join(err, attached.Abandon())
+	}
+	if err := attached.SetReadAhead(process.fuse.ReadAheadKiB); err != nil {
+		process.logger.Error("cannot apply --read-ahead-kib", "error", err)
 	}
 	return served, predecessor, nil
 }

@@ -175,13 +175,21 @@ func (device *Device) answerInit(options Options) error {
 		return fmt.Errorf("answer FUSE_INIT: %w", err)
 	}
 	device.limitDirtyBytes()
-	if options.ReadAheadKiB != 0 {
-		path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", device.major, device.minor)
-		if err := os.WriteFile(path, fmt.Append(nil, options.ReadAheadKiB), 0); err != nil {
-			return fmt.Errorf("set the read-ahead, which needs root: %w", err)
-		}
+	if err := device.SetReadAhead(options.ReadAheadKiB); err != nil {
+		return err
 	}
 	return device.openClones()
+}
+
+// SetReadAhead sets the kernel's read-ahead, unless lengthKiB is 0.
+func (device *Device) SetReadAhead(lengthKiB uint32) error {
+	if lengthKiB == 0 {
+		return nil
+	}
+	if err := os.WriteFile(fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", device.major, device.minor), fmt.Append(nil, lengthKiB), 0); err != nil {
+		return fmt.Errorf("set the read-ahead, which needs root: %w", err)
+	}
+	return nil
 }
 
 func (device *Device) openClone() (int, error) {

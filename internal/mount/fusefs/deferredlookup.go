@@ -146,7 +146,7 @@ func (fs *fileSystem) waitForDeferredLookup(request request) error {
 	if lookup.isOtherCall(request.readCall()) {
 		return nil
 	}
-	err := request.repeatUntilHeal(func() error {
+	err := fs.repeatUntilHeal(request, func() error {
 		_, err := fs.backend.LookUpForWalk(uninterruptible, lookup.name.Directory, lookup.name.Name)
 		return err
 	})

@@ -56,6 +56,8 @@ type fileSystem struct {
 	hasStrictStat bool
 	// waits is nil without Mount.WaitsForHeal.
 	waits *healWaits
+	// isEvicted is Mount.IsEvicted.
+	isEvicted func() bool
 	// checkSquashedAccess is nil without root squash.
 	checkSquashedAccess AccessCheck
 	serveOtherXattr     XattrHandler
@@ -124,7 +126,7 @@ var operations = [fusedev.OpcodeCount]struct {
 func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 	fs := &fileSystem{
 		backend: backend, device: mount.device, cache: mount.cache, logger: mount.logger, refusalLogs: rate.Sometimes{Interval: time.Second},
-		serveOtherXattr: mount.ServeOtherXattr, lookahead: mount.lookahead,
+		serveOtherXattr: mount.ServeOtherXattr, lookahead: mount.lookahead, isEvicted: mount.IsEvicted,
 		allowsUntraceableCallers: mount.AllowsUntraceableCallers, untraceableLogs: rate.Sometimes{Interval: time.Second},
 		retries:    retryTracker{retries: map[uint32]retry{}},
 		mappings:   writeback.New(pageCache{mount.cache, mount.device}, writeback.DefaultMaxQueuedBytes),

@@ -53,13 +53,13 @@ func (fs *fileSystem) isForeignDescriptor(thread procfs.Thread, descriptor uint3
 // one gets a placeholder, whose GETATTR waits and then has the kernel repeat the call.
 func (fs *fileSystem) awaitJournalCheck(refused request, serve func() error) error {
 	if refused.Opcode != fusedev.OpLookup || fs.retries.mayBeRepetition(refused.Pid) {
-		return refused.repeatUntilHeal(serve)
+		return fs.repeatUntilHeal(refused, serve)
 	}
 	_, name, _ := parseName[fuse.InHeader](refused)
 	thread := refused.Pid
 	nodeID := fs.internalNames.addPlaceholder(true, func(waiting request) error {
 		if waiting.Pid == thread {
-			_ = waiting.repeatUntilHeal(func() error { // The repetition has the result.
+			_ = fs.repeatUntilHeal(waiting, func() error { // The repetition has the result.
 				_, err := fs.backend.LookUpForWalk(uninterruptible, name.Directory, name.Name)
 				return err
 			})

@@ -67,6 +67,8 @@ type Mount struct {
 	// then take a refusal for a missing file, as Git and SQLite do. It is off because roamfs promises a refusal within 5 s, and a
 	// cut can last for hours. Set it where such programs or jobs without retries run, and can wait (journal/wait-for-heal.md).
 	WaitsForHeal bool
+	// IsEvicted, if set before Serve, ends each wait for a heal while it returns true.
+	IsEvicted func() bool
 	// GetCachedPath, if set before Serve, lets the mount fetch attributes in advance. It is that of volume.Volume.
 	GetCachedPath func(id uint64) (path string, isCached bool)
 	// CheckSquashedAccess must be set before Serve if the certificate has root squash.

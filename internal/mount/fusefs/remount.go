@@ -36,6 +36,9 @@ func Inherit(settings *pb.DeviceSettings, descriptor int, logger *slog.Logger) (
 	return newMount(device, string(settings.MountPoint), true, logger)
 }
 
+// SetReadAhead is fusedev.Device.SetReadAhead.
+func (mount *Mount) SetReadAhead(lengthKiB uint32) error { return mount.device.SetReadAhead(lengthKiB) }
+
 // Abandon ends a result of Inherit that was never served.
 func (mount *Mount) Abandon() error { return errors.Join(mount.device.Close(), mount.watchdog.Stop()) }
 

@@ -44,20 +44,20 @@ func isRefusal(err error) bool {
 		!errors.Is(err, errReferencesUnknown) && !errors.Is(err, errJournalUnknown) && !errors.Is(err, errFenceFailed)
 }
 
-// repeatUntilHeal calls attempt until it is not refused, the caller is ending or the mount stops. A signal that has a handler
+// repeatUntilHeal calls attempt until it is not refused, the caller is ending, or the mount stops or is evicted. A signal that has a handler
 // does not end it, because EINTR would be taken for absence too.
-func (request request) repeatUntilHeal(attempt func() error) error {
+func (fs *fileSystem) repeatUntilHeal(request request, attempt func() error) error {
 	for {
 		err := attempt()
-		if !isRefusal(err) || !request.waitForNextAttempt() {
+		if !isRefusal(err) || !fs.waitForNextAttempt(request) {
 			return err
 		}
 	}
 }
 
 // waitForNextAttempt reports whether the refused request should be repeated. It holds a goroutine, but no thread.
-func (request request) waitForNextAttempt() bool {
-	return !procfs.Thread(request.Pid).IsEnding() && clock.SleepFor(request.GetServerContext(), healPollInterval) == nil
+func (fs *fileSystem) waitForNextAttempt(request request) bool {
+	return (fs.isEvicted == nil || !fs.isEvicted()) && !procfs.Thread(request.Pid).IsEnding() && clock.SleepFor(request.GetServerContext(), healPollInterval) == nil
 }
 
 // mayWait reports whether the caller of request may wait for a heal. Other requests wait for this process's own calls.
@@ -97,7 +97,7 @@ func (fs *fileSystem) serveOrWait(request request, serve func() error) error {
 	if fs.retries.mayBeRepetition(request.Pid) { // That record must outlast the wait, since the call has no further repetition.
 		defer fs.retries.recordRetry(request.Pid, "")
 	}
-	return request.repeatUntilHeal(attempt)
+	return fs.repeatUntilHeal(request, attempt)
 }
 
 // isRepeatable reports whether request only reads, and its handler can run again. A READ has a position among the parts of its call
@@ -120,14 +120,20 @@ func (request request) isInNameMutation() bool {
 	call := request.readSystemCall()
 	isMutation := isRenameCall(call) || isLinkOrNodeCall(call) || hasCallNumber(call, unix.SYS_MKDIRAT, mkdirCallNumber)
 	stack := request.readStack()
-	isExclusiveCreate := hasFrame(stack, "lookup_open") && hasFrame(stack, "fuse_dentry_revalidate")
+	isExclusiveCreate := hasFrame(stack, "lookup_open") && hasFrame(stack, "fuse_dentry_revalidate") && isCreatingOpen(request.readCall())
 	return isMutation && !hasFrame(stack, "link_path_walk") || isExclusiveCreate
+}
+
+// isCreatingOpen reports whether call is known to be an open with O_CREAT. One without it has the same stack after a wait for another thread's lookup.
+func isCreatingOpen(call procfs.SystemCall) bool {
+	const openCallNumber = 2 // This is open(2) of x86-64. On arm64 it is a call without a path.
+	return call.Number == unix.SYS_OPENAT && call.Arguments[2]&syscall.O_CREAT != 0 || call.Number == openCallNumber && call.Arguments[1]&syscall.O_CREAT != 0
 }
 
 // isUnlockedRevalidation reports whether a LOOKUP is known to check an existing dentry, without the lock of its directory.
 func (request request) isUnlockedRevalidation() bool {
 	stack := request.readStack()
-	return hasFrame(stack, "fuse_dentry_revalidate") && !hasFrame(stack, "lookup_one_qstr_excl") && !hasFrame(stack, "lookup_slow")
+	return hasFrame(stack, "fuse_dentry_revalidate") && !hasFrame(stack, "lookup_one_qstr_excl") && !hasFrame(stack, "lookup_slow") && !hasFrame(stack, "lookup_open")
 }
 
 // isSynchronous reports whether the caller is known to wait for a reply. A tail call or inlining hides one of these frames.
@@ -183,7 +189,7 @@ func (wait *readWait) shouldRepeat(err error) bool {
 			return false
 		}
 	}
-	return wait.request.waitForNextAttempt()
+	return wait.fs.waitForNextAttempt(wait.request)
 }
 
 func (wait *readWait) finish() {

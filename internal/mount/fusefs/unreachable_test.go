@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 )
 
 // blockedDuration is how long a call must not return to count as waiting.
@@ -130,4 +132,12 @@ assert not any([os.wait()[1] for _ in mappings])`, fileCount))
 	caller.expectBlocked(t)
 	mount.callDaemon("SetCutOff", false)
 	checkError(t, caller.getResult(t))
+}
+
+func TestOnlyAnOpenWithCreationCountsAsAMutation(t *testing.T) {
+	for flags, expected := range map[uint64]bool{syscall.O_RDONLY: false, syscall.O_RDWR | syscall.O_TRUNC: false, syscall.O_CREAT | syscall.O_EXCL: true} {
+		if actual := isCreatingOpen(procfs.SystemCall{Number: unix.SYS_OPENAT, Arguments: [6]uint64{2: flags}}); actual != expected {
+			t.Errorf("isCreatingOpen returned %t for the flags %#o", actual, flags)
+		}
+	}
 }

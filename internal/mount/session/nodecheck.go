@@ -1,11 +1,13 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -16,8 +18,10 @@ import (
 )
 
 const (
-	nodeCheckTimeout  = 3 * time.Second
-	nodeCheckInterval = 5 * time.Millisecond
+	nodeCheckTimeout = 3 * time.Second
+	// requiredNodeTimeout is that of RequireNode, which a busy machine must not exceed.
+	requiredNodeTimeout = 10 * time.Second
+	nodeCheckInterval   = 5 * time.Millisecond
 )
 
 // nodeReport is the result of a node's latest site update.
@@ -139,6 +143,38 @@ func (connection *Connection) CheckCluster(ctx context.Context) (incompatibility
 		connection.logger.Warn("no node of the site answers yet")
 	}
 	return incompatibility
+}
+
+// RequireNode fails unless a node of the site accepts this process within requiredNodeTimeout.
+func (connection *Connection) RequireNode(ctx context.Context) error {
+	for deadline := clock.Now().Add(requiredNodeTimeout); ; {
+		var causes []error
+		for _, node := range connection.GetConfig().GetSite(connection.identity.Site).Nodes {
+			if report, hasReported := connection.getNodeReport(node.Number); hasReported && report.mismatch == nil {
+				return nil
+			}
+			causes = append(causes, connection.getPeer(node.Number, transport.LaneControl).GetError())
+		}
+		if clock.Now() > deadline {
+			return errors.Join(fmt.Errorf("no node of the site in the cluster file has answered for %v: %w", requiredNodeTimeout, syscall.EHOSTUNREACH), cmp.Or(causes...))
+		}
+		if err := clock.SleepFor(ctx, nodeCheckInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// IsEvicted reports whether most nodes of the site refuse the handshake of this process, and none is connected. No heal ends that.
+func (connection *Connection) IsEvicted() bool {
+	nodes, refusalCount := connection.GetConfig().GetSite(connection.identity.Site).Nodes, 0
+	for _, node := range nodes {
+		if err := connection.getPeer(node.Number, transport.LaneControl).GetError(); err == nil {
+			return false
+		} else if transport.IsRefusedByPeer(err) {
+			refusalCount++
+		}
+	}
+	return 2*refusalCount > len(nodes)
 }
 
 // describeSilentShard returns the cause of a refusal by a shard of the mount's site that does not answer.

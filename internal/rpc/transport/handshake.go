@@ -80,9 +80,13 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 // IsHandshakeRefusal reports whether err means that one end refused the other's version, generation or certificate.
 func IsHandshakeRefusal(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUntrusted || IsRefusedByPeer(err) || errors.Is(err, ErrVersionMismatch) || errors.Is(err, ErrGenerationMismatch) || errors.Is(err, pki.ErrRevoked)
+}
+
+// IsRefusedByPeer reports whether err is a TLS alert of the other end.
+func IsRefusedByPeer(err error) bool {
 	networkError, isNetworkError := errors.AsType[*net.OpError](err)
-	isAlert := isNetworkError && networkError.Op == "remote error"
-	return isUntrusted || isAlert || errors.Is(err, ErrVersionMismatch) || errors.Is(err, ErrGenerationMismatch) || errors.Is(err, pki.ErrRevoked)
+	return isNetworkError && networkError.Op == "remote error"
 }
 
 // explainHandshakeError adds ErrVersionMismatch to a failure of ALPN, for which crypto/tls has no error value.
