@@ -1,6 +1,6 @@
 """A commit that SQLite has confirmed in WAL mode must survive a fault of its mount at any instant (B2, bug 873).
 
-A connection on each of two mounts commits without a pause, and reconnects after any failure. The mount at tokyo is killed ROUND_COUNT times.
+In each of ROUND_COUNT rounds, a connection at tokyo commits without a pause until its mount is killed, and one at vancouver commits every 3 s.
 With --cut, it is cut off instead. With --normal, synchronous is NORMAL instead of FULL. --control leaves the faults out.
 """
 import random
@@ -12,7 +12,7 @@ import time
 
 from clients_common import IS_CONTROL, check_equal, run_check
 
-ROUND_COUNT = 6
+ROUND_COUNT = 8
 WRITER_SOURCE = """
 import os, sqlite3, sys, time
 connection = sqlite3.connect(sys.argv[1], timeout=10, isolation_level=None)
@@ -40,10 +40,12 @@ def check_commits(simulation):
     setup.executescript("PRAGMA journal_mode = WAL; CREATE TABLE frames (name TEXT, content BLOB)")
     setup.close()
     simulation.hold_tree(path.parent, "vancouver")
-    simulation.run_sim("link", "vancouver", "tokyo", "--rtt", "10ms")
+    simulation.run_sim("link", "vancouver", "tokyo", "--rtt", "2ms")
     for round_index in range(ROUND_COUNT):
         mount = mount or simulation.start_mount("tokyo-1", f"studio-{round_index}")
-        survivor, victim = start_writer(path, "0.5"), start_writer(mount.path / "shots/shots.db", "0")
+        survivor = start_writer(path, "3")
+        confirmed.extend(survivor.stdout.readline().split())
+        victim = start_writer(mount.path / "shots/shots.db", "0")
         confirmed.extend(victim.stdout.readline().split())
         time.sleep(random.uniform(0.2, 0.7))
         if IS_CONTROL:
