@@ -55,7 +55,7 @@ With a writer that keeps storing, one run each, no page with bytes was left:
 | Pause | 15, 30, 60, 90 MiB | 0.45, 0.69, 1.46, 1.88 s | 0.44, 1.17, 0.43, 0.05 s |
 | Pause, above the kernel's background threshold | 120 and 160 MiB | 0.8 to 0.9 s | 0.7 to 1.0 s |
 
-This is a margin and no proof, and for a paused mount with about 100 MiB of dirty pages it is too small. The README lists that under 311.
+This is a margin and no proof, and for a paused mount with about 100 MiB of dirty pages it was too small until [the watchdog used fewer threads](bugs/311-dirty-pages-of-a-paused-mount.md).
 
 ## What else drops mapped pages
 

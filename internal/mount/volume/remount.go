@@ -129,10 +129,6 @@ func (volume *Volume) exportFile(state *inodeState) *pb.VolumeFile {
 		for owner, loss := range confirmed.lostOwners {
 			file.LostOwners[owner] = loss.exportState()
 		}
-		file.ExclusiveLockStarts = map[uint32]*pb.ExclusiveLockStart{}
-		for process, start := range confirmed.exclusiveStarts {
-			file.ExclusiveLockStarts[process] = &pb.ExclusiveLockStart{TimeNs: start.timeNs, Links: start.links}
-		}
 	}
 	return file
 }
@@ -313,13 +309,6 @@ func (volume *Volume) importFile(file *pb.VolumeFile) {
 		}
 		for owner, loss := range file.LostOwners {
 			confirmed.lostOwners[owner] = importLockLoss(loss)
-		}
-		confirmed.exclusiveStarts = map[uint32]exclusiveLockStart{}
-		for process, start := range file.ExclusiveLockStarts {
-			confirmed.exclusiveStarts[process] = exclusiveLockStart{start.TimeNs, start.Links}
-		}
-		if len(file.ExclusiveLockStarts) > 0 && len(file.Locks) > 0 {
-			volume.lockedFiles.Store(state, nil)
 		}
 	}
 	if table := state.locks.Load(); table == nil || len(table.holders) == 0 { // Otherwise the reference is that of holders.

@@ -105,19 +105,3 @@ func TestTakeoverKeepsTheLossOfAReleasedHandle(t *testing.T) {
 	run.takeOver()
 	requireErrno(t, run.Close(t.Context()), syscall.EIO)
 }
-
-func TestTakeoverKeepsTheStartOfAnExclusiveLock(t *testing.T) {
-	const process = 7
-	cluster, _ := startLimitedSite(t)
-	run := startInheritedRun(t, cluster, "database")
-	run.handles = []*Handle{run.openFile(run.file, syscall.O_RDWR)}
-	lock := newByteLock(1, 0, pb.LockType_LOCK_TYPE_EXCLUSIVE)
-	lock.Pid = process
-	requireErrno(t, run.handles[0].SetLock(t.Context(), lock, false), 0)
-	journal := run.saveFile(fragment.RootID, "database-journal", []byte("saved"))
-	run.takeOver()
-	if lockedFile := run.findLockedFile(t.Context(), process, Name{fragment.RootID, "database-journal"}, journal); lockedFile != run.file {
-		t.Errorf("findLockedFile returned %d, expected %d", lockedFile, run.file)
-	}
-	requireErrno(t, run.Close(t.Context()), 0)
-}

@@ -1850,10 +1850,8 @@ type VolumeFile struct {
 	LockVersion   uint64               `protobuf:"varint,9,opt,name=lock_version,json=lockVersion,proto3" json:"lock_version,omitempty"`
 	LockLossCount uint64               `protobuf:"varint,10,opt,name=lock_loss_count,json=lockLossCount,proto3" json:"lock_loss_count,omitempty"`
 	LostOwners    map[uint64]*LockLoss `protobuf:"bytes,11,rep,name=lost_owners,json=lostOwners,proto3" json:"lost_owners,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// exclusive_lock_starts is indexed by process.
-	ExclusiveLockStarts map[uint32]*ExclusiveLockStart `protobuf:"bytes,12,rep,name=exclusive_lock_starts,json=exclusiveLockStarts,proto3" json:"exclusive_lock_starts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeFile) Reset() {
@@ -1963,65 +1961,6 @@ func (x *VolumeFile) GetLostOwners() map[uint64]*LockLoss {
 	return nil
 }
 
-func (x *VolumeFile) GetExclusiveLockStarts() map[uint32]*ExclusiveLockStart {
-	if x != nil {
-		return x.ExclusiveLockStarts
-	}
-	return nil
-}
-
-type ExclusiveLockStart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TimeNs        int64                  `protobuf:"varint,1,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	Links         []*ParentLink          `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExclusiveLockStart) Reset() {
-	*x = ExclusiveLockStart{}
-	mi := &file_remount_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExclusiveLockStart) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExclusiveLockStart) ProtoMessage() {}
-
-func (x *ExclusiveLockStart) ProtoReflect() protoreflect.Message {
-	mi := &file_remount_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExclusiveLockStart.ProtoReflect.Descriptor instead.
-func (*ExclusiveLockStart) Descriptor() ([]byte, []int) {
-	return file_remount_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *ExclusiveLockStart) GetTimeNs() int64 {
-	if x != nil {
-		return x.TimeNs
-	}
-	return 0
-}
-
-func (x *ExclusiveLockStart) GetLinks() []*ParentLink {
-	if x != nil {
-		return x.Links
-	}
-	return nil
-}
-
 // HandleLoss concerns the handles with numbers up to last_handle.
 type HandleLoss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2033,7 +1972,7 @@ type HandleLoss struct {
 
 func (x *HandleLoss) Reset() {
 	*x = HandleLoss{}
-	mi := &file_remount_proto_msgTypes[22]
+	mi := &file_remount_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +1984,7 @@ func (x *HandleLoss) String() string {
 func (*HandleLoss) ProtoMessage() {}
 
 func (x *HandleLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_remount_proto_msgTypes[22]
+	mi := &file_remount_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +1997,7 @@ func (x *HandleLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandleLoss.ProtoReflect.Descriptor instead.
 func (*HandleLoss) Descriptor() ([]byte, []int) {
-	return file_remount_proto_rawDescGZIP(), []int{22}
+	return file_remount_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HandleLoss) GetCause() *PendingError {
@@ -2085,7 +2024,7 @@ type LockLoss struct {
 
 func (x *LockLoss) Reset() {
 	*x = LockLoss{}
-	mi := &file_remount_proto_msgTypes[23]
+	mi := &file_remount_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2036,7 @@ func (x *LockLoss) String() string {
 func (*LockLoss) ProtoMessage() {}
 
 func (x *LockLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_remount_proto_msgTypes[23]
+	mi := &file_remount_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2049,7 @@ func (x *LockLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockLoss.ProtoReflect.Descriptor instead.
 func (*LockLoss) Descriptor() ([]byte, []int) {
-	return file_remount_proto_rawDescGZIP(), []int{23}
+	return file_remount_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LockLoss) GetNumber() uint64 {
@@ -2149,7 +2088,7 @@ type VolumeHandle struct {
 
 func (x *VolumeHandle) Reset() {
 	*x = VolumeHandle{}
-	mi := &file_remount_proto_msgTypes[24]
+	mi := &file_remount_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2100,7 @@ func (x *VolumeHandle) String() string {
 func (*VolumeHandle) ProtoMessage() {}
 
 func (x *VolumeHandle) ProtoReflect() protoreflect.Message {
-	mi := &file_remount_proto_msgTypes[24]
+	mi := &file_remount_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2113,7 @@ func (x *VolumeHandle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeHandle.ProtoReflect.Descriptor instead.
 func (*VolumeHandle) Descriptor() ([]byte, []int) {
-	return file_remount_proto_rawDescGZIP(), []int{24}
+	return file_remount_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VolumeHandle) GetNumber() uint64 {
@@ -2473,7 +2412,7 @@ const file_remount_proto_rawDesc = "" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vis_reported\x18\x03 \x01(\bR\n" +
-	"isReported\"\xe7\x05\n" +
+	"isReported\"\xa2\x04\n" +
 	"\n" +
 	"VolumeFile\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
@@ -2489,17 +2428,10 @@ const file_remount_proto_rawDesc = "" +
 	"\x0flock_loss_count\x18\n" +
 	" \x01(\x04R\rlockLossCount\x12C\n" +
 	"\vlost_owners\x18\v \x03(\v2\".roamfs.VolumeFile.LostOwnersEntryR\n" +
-	"lostOwners\x12_\n" +
-	"\x15exclusive_lock_starts\x18\f \x03(\v2+.roamfs.VolumeFile.ExclusiveLockStartsEntryR\x13exclusiveLockStarts\x1aO\n" +
+	"lostOwners\x1aO\n" +
 	"\x0fLostOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\v2\x10.roamfs.LockLossR\x05value:\x028\x01\x1ab\n" +
-	"\x18ExclusiveLockStartsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.roamfs.ExclusiveLockStartR\x05value:\x028\x01\"W\n" +
-	"\x12ExclusiveLockStart\x12\x17\n" +
-	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x12(\n" +
-	"\x05links\x18\x02 \x03(\v2\x12.roamfs.ParentLinkR\x05links\"Y\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.roamfs.LockLossR\x05value:\x028\x01\"Y\n" +
 	"\n" +
 	"HandleLoss\x12*\n" +
 	"\x05cause\x18\x01 \x01(\v2\x14.roamfs.PendingErrorR\x05cause\x12\x1f\n" +
@@ -2537,46 +2469,43 @@ func file_remount_proto_rawDescGZIP() []byte {
 	return file_remount_proto_rawDescData
 }
 
-var file_remount_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_remount_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_remount_proto_goTypes = []any{
-	(*RemountOffer)(nil),       // 0: roamfs.RemountOffer
-	(*DeviceSettings)(nil),     // 1: roamfs.DeviceSettings
-	(*MountState)(nil),         // 2: roamfs.MountState
-	(*PostponedRequest)(nil),   // 3: roamfs.PostponedRequest
-	(*KernelState)(nil),        // 4: roamfs.KernelState
-	(*KernelNode)(nil),         // 5: roamfs.KernelNode
-	(*KernelDentry)(nil),       // 6: roamfs.KernelDentry
-	(*KernelFile)(nil),         // 7: roamfs.KernelFile
-	(*FileSystemState)(nil),    // 8: roamfs.FileSystemState
-	(*OpenFile)(nil),           // 9: roamfs.OpenFile
-	(*DatabaseLock)(nil),       // 10: roamfs.DatabaseLock
-	(*OpenDirectory)(nil),      // 11: roamfs.OpenDirectory
-	(*ThreadRetry)(nil),        // 12: roamfs.ThreadRetry
-	(*RequiredChild)(nil),      // 13: roamfs.RequiredChild
-	(*RepositoryUser)(nil),     // 14: roamfs.RepositoryUser
-	(*PendingError)(nil),       // 15: roamfs.PendingError
-	(*VolumeState)(nil),        // 16: roamfs.VolumeState
-	(*ReleasedLoss)(nil),       // 17: roamfs.ReleasedLoss
-	(*SessionState)(nil),       // 18: roamfs.SessionState
-	(*LossRecord)(nil),         // 19: roamfs.LossRecord
-	(*VolumeFile)(nil),         // 20: roamfs.VolumeFile
-	(*ExclusiveLockStart)(nil), // 21: roamfs.ExclusiveLockStart
-	(*HandleLoss)(nil),         // 22: roamfs.HandleLoss
-	(*LockLoss)(nil),           // 23: roamfs.LockLoss
-	(*VolumeHandle)(nil),       // 24: roamfs.VolumeHandle
-	nil,                        // 25: roamfs.RemountOffer.SettingsEntry
-	nil,                        // 26: roamfs.FileSystemState.JournalRefusalsEntry
-	nil,                        // 27: roamfs.RepositoryUser.IsRefusedEntry
-	nil,                        // 28: roamfs.VolumeState.WriteLossesEntry
-	nil,                        // 29: roamfs.VolumeFile.LostOwnersEntry
-	nil,                        // 30: roamfs.VolumeFile.ExclusiveLockStartsEntry
-	(*Entry)(nil),              // 31: roamfs.Entry
-	(*Lock)(nil),               // 32: roamfs.Lock
-	(*ParentLink)(nil),         // 33: roamfs.ParentLink
-	(*Credentials)(nil),        // 34: roamfs.Credentials
+	(*RemountOffer)(nil),     // 0: roamfs.RemountOffer
+	(*DeviceSettings)(nil),   // 1: roamfs.DeviceSettings
+	(*MountState)(nil),       // 2: roamfs.MountState
+	(*PostponedRequest)(nil), // 3: roamfs.PostponedRequest
+	(*KernelState)(nil),      // 4: roamfs.KernelState
+	(*KernelNode)(nil),       // 5: roamfs.KernelNode
+	(*KernelDentry)(nil),     // 6: roamfs.KernelDentry
+	(*KernelFile)(nil),       // 7: roamfs.KernelFile
+	(*FileSystemState)(nil),  // 8: roamfs.FileSystemState
+	(*OpenFile)(nil),         // 9: roamfs.OpenFile
+	(*DatabaseLock)(nil),     // 10: roamfs.DatabaseLock
+	(*OpenDirectory)(nil),    // 11: roamfs.OpenDirectory
+	(*ThreadRetry)(nil),      // 12: roamfs.ThreadRetry
+	(*RequiredChild)(nil),    // 13: roamfs.RequiredChild
+	(*RepositoryUser)(nil),   // 14: roamfs.RepositoryUser
+	(*PendingError)(nil),     // 15: roamfs.PendingError
+	(*VolumeState)(nil),      // 16: roamfs.VolumeState
+	(*ReleasedLoss)(nil),     // 17: roamfs.ReleasedLoss
+	(*SessionState)(nil),     // 18: roamfs.SessionState
+	(*LossRecord)(nil),       // 19: roamfs.LossRecord
+	(*VolumeFile)(nil),       // 20: roamfs.VolumeFile
+	(*HandleLoss)(nil),       // 21: roamfs.HandleLoss
+	(*LockLoss)(nil),         // 22: roamfs.LockLoss
+	(*VolumeHandle)(nil),     // 23: roamfs.VolumeHandle
+	nil,                      // 24: roamfs.RemountOffer.SettingsEntry
+	nil,                      // 25: roamfs.FileSystemState.JournalRefusalsEntry
+	nil,                      // 26: roamfs.RepositoryUser.IsRefusedEntry
+	nil,                      // 27: roamfs.VolumeState.WriteLossesEntry
+	nil,                      // 28: roamfs.VolumeFile.LostOwnersEntry
+	(*Entry)(nil),            // 29: roamfs.Entry
+	(*Lock)(nil),             // 30: roamfs.Lock
+	(*Credentials)(nil),      // 31: roamfs.Credentials
 }
 var file_remount_proto_depIdxs = []int32{
-	25, // 0: roamfs.RemountOffer.settings:type_name -> roamfs.RemountOffer.SettingsEntry
+	24, // 0: roamfs.RemountOffer.settings:type_name -> roamfs.RemountOffer.SettingsEntry
 	1,  // 1: roamfs.RemountOffer.device:type_name -> roamfs.DeviceSettings
 	3,  // 2: roamfs.MountState.requests:type_name -> roamfs.PostponedRequest
 	8,  // 3: roamfs.MountState.file_system:type_name -> roamfs.FileSystemState
@@ -2588,42 +2517,39 @@ var file_remount_proto_depIdxs = []int32{
 	11, // 9: roamfs.FileSystemState.directories:type_name -> roamfs.OpenDirectory
 	12, // 10: roamfs.FileSystemState.retries:type_name -> roamfs.ThreadRetry
 	13, // 11: roamfs.FileSystemState.required_children:type_name -> roamfs.RequiredChild
-	26, // 12: roamfs.FileSystemState.journal_refusals:type_name -> roamfs.FileSystemState.JournalRefusalsEntry
+	25, // 12: roamfs.FileSystemState.journal_refusals:type_name -> roamfs.FileSystemState.JournalRefusalsEntry
 	14, // 13: roamfs.FileSystemState.repository_users:type_name -> roamfs.RepositoryUser
 	15, // 14: roamfs.OpenFile.unreported_error:type_name -> roamfs.PendingError
 	10, // 15: roamfs.OpenFile.database_locks:type_name -> roamfs.DatabaseLock
-	31, // 16: roamfs.OpenDirectory.entries:type_name -> roamfs.Entry
-	27, // 17: roamfs.RepositoryUser.is_refused:type_name -> roamfs.RepositoryUser.IsRefusedEntry
+	29, // 16: roamfs.OpenDirectory.entries:type_name -> roamfs.Entry
+	26, // 17: roamfs.RepositoryUser.is_refused:type_name -> roamfs.RepositoryUser.IsRefusedEntry
 	18, // 18: roamfs.VolumeState.session:type_name -> roamfs.SessionState
 	20, // 19: roamfs.VolumeState.files:type_name -> roamfs.VolumeFile
-	28, // 20: roamfs.VolumeState.write_losses:type_name -> roamfs.VolumeState.WriteLossesEntry
+	27, // 20: roamfs.VolumeState.write_losses:type_name -> roamfs.VolumeState.WriteLossesEntry
 	19, // 21: roamfs.VolumeState.lost_creates:type_name -> roamfs.LossRecord
 	19, // 22: roamfs.VolumeState.lost_writes:type_name -> roamfs.LossRecord
 	17, // 23: roamfs.VolumeState.released_losses:type_name -> roamfs.ReleasedLoss
 	15, // 24: roamfs.ReleasedLoss.cause:type_name -> roamfs.PendingError
-	24, // 25: roamfs.VolumeFile.handles:type_name -> roamfs.VolumeHandle
-	22, // 26: roamfs.VolumeFile.store_loss:type_name -> roamfs.HandleLoss
-	22, // 27: roamfs.VolumeFile.reported_loss:type_name -> roamfs.HandleLoss
-	32, // 28: roamfs.VolumeFile.locks:type_name -> roamfs.Lock
-	29, // 29: roamfs.VolumeFile.lost_owners:type_name -> roamfs.VolumeFile.LostOwnersEntry
-	30, // 30: roamfs.VolumeFile.exclusive_lock_starts:type_name -> roamfs.VolumeFile.ExclusiveLockStartsEntry
-	33, // 31: roamfs.ExclusiveLockStart.links:type_name -> roamfs.ParentLink
-	15, // 32: roamfs.HandleLoss.cause:type_name -> roamfs.PendingError
-	32, // 33: roamfs.LockLoss.locks:type_name -> roamfs.Lock
-	34, // 34: roamfs.VolumeHandle.caller:type_name -> roamfs.Credentials
-	15, // 35: roamfs.VolumeHandle.failure:type_name -> roamfs.PendingError
-	15, // 36: roamfs.VolumeHandle.unreported_loss:type_name -> roamfs.PendingError
-	23, // 37: roamfs.VolumeHandle.lock_loss:type_name -> roamfs.LockLoss
-	32, // 38: roamfs.VolumeHandle.held_locks:type_name -> roamfs.Lock
-	32, // 39: roamfs.VolumeHandle.required_locks:type_name -> roamfs.Lock
-	15, // 40: roamfs.VolumeState.WriteLossesEntry.value:type_name -> roamfs.PendingError
-	23, // 41: roamfs.VolumeFile.LostOwnersEntry.value:type_name -> roamfs.LockLoss
-	21, // 42: roamfs.VolumeFile.ExclusiveLockStartsEntry.value:type_name -> roamfs.ExclusiveLockStart
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	23, // 25: roamfs.VolumeFile.handles:type_name -> roamfs.VolumeHandle
+	21, // 26: roamfs.VolumeFile.store_loss:type_name -> roamfs.HandleLoss
+	21, // 27: roamfs.VolumeFile.reported_loss:type_name -> roamfs.HandleLoss
+	30, // 28: roamfs.VolumeFile.locks:type_name -> roamfs.Lock
+	28, // 29: roamfs.VolumeFile.lost_owners:type_name -> roamfs.VolumeFile.LostOwnersEntry
+	15, // 30: roamfs.HandleLoss.cause:type_name -> roamfs.PendingError
+	30, // 31: roamfs.LockLoss.locks:type_name -> roamfs.Lock
+	31, // 32: roamfs.VolumeHandle.caller:type_name -> roamfs.Credentials
+	15, // 33: roamfs.VolumeHandle.failure:type_name -> roamfs.PendingError
+	15, // 34: roamfs.VolumeHandle.unreported_loss:type_name -> roamfs.PendingError
+	22, // 35: roamfs.VolumeHandle.lock_loss:type_name -> roamfs.LockLoss
+	30, // 36: roamfs.VolumeHandle.held_locks:type_name -> roamfs.Lock
+	30, // 37: roamfs.VolumeHandle.required_locks:type_name -> roamfs.Lock
+	15, // 38: roamfs.VolumeState.WriteLossesEntry.value:type_name -> roamfs.PendingError
+	22, // 39: roamfs.VolumeFile.LostOwnersEntry.value:type_name -> roamfs.LockLoss
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_remount_proto_init() }
@@ -2641,7 +2567,7 @@ func file_remount_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remount_proto_rawDesc), len(file_remount_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

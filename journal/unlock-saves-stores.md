@@ -1,0 +1,35 @@
+# An unlock saves what its lock protected
+
+## Problem
+
+A program that shares memory through a mapping expects the next holder of a lock to see its stores. They were lost with their mount after the unlock ([bug 873](bugs/873-wal-commit-lost.md)).
+
+## Rules
+
+1. The owner releases or downgrades an exclusive lock only after the file's writes and stores are saved or rejected, or by a fence. If the save is refused, so is the unlock, and the background repeats both (`volume/unlocksave.go`).
+2. For a mapped file, the process's writes to the other files of its directory are saved first. With `synchronous = NORMAL`, the saved `-shm` would otherwise name frames that the log has lost.
+   Files elsewhere are left out, so that a log at a site that is cut off keeps no lock.
+3. A fence of an exclusive `fcntl` lock on a file that its mount had mapped ends all locks on that file (`Lock.guards_mapping`, format 5). SQLite ignores the result of that unlock, so rule 1 alone confirms a commit whose
+   fault falls between its `fsync` and the save. The other connections now fail instead, and the next one rebuilds `-shm` from the log.
+
+Rule 3 is from SQLite's behaviour as the model recalled it, and has a test of its mechanism. Without it, 16 faults under load did not hit that interval. The seeded simulations have no such locks.
+
+| Rejected | |
+|---|---|
+| Saving only while another mount has a lock | A mount cannot see delegated locks, and a new connection can arrive just before the fault. |
+| Refusing a second mount's lock on `-shm` | It names one application, and ends a use that works. |
+| Writing back without a drop | No notification does that. `syncfs` covers all files, and a descriptor of the mount's own would need a real `open`. |
+
+## Cost
+
+One more log entry for each unlock that follows a change, one for each sibling, and the file's page faults again. One mount at the owner, two alternating runs on shared cores, in ms:
+
+| | Before | After |
+|---|---|---|
+| A commit in WAL mode, `FULL` | 9.1, 10.4 | 16.1, 13.0 |
+| A commit in WAL mode, `NORMAL` | 5.8, 7.0 | 16.0, 13.6 |
+| A commit with a rollback journal | 22.0, 16.4 | 19.0, 25.3 |
+| `flock`, append, unlock | 2.2, 2.4 | 3.8, 5.4 |
+| `fcntl` lock, store, unlock | 2.9, 2.2 | 5.8, 8.6 |
+
+A mount's failure during a write transaction now ends the WAL connections of all mounts, some by `SIGBUS`.
