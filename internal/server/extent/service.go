@@ -177,6 +177,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 
 func (service *Service) startDiskTasks() {
 	pause := service.config.Intervals.Maintenance
+	service.startTask("detection of stalled disks", store.StallCheckInterval, service.store.DetectStalls)
 	service.startTask("queueing of offline replicas", pause, service.store.QueueOfflineReplicas)
 	for index, directory := range service.config.Disks {
 		service.startTask("maintenance of "+directory, pause, func(ctx context.Context) error { return service.store.MaintainDisk(ctx, index) })

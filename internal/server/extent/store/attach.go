@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
@@ -21,6 +23,8 @@ type diskSlot struct {
 	// disk is nil while the slot has none attached. problem is then the cause.
 	disk    atomic.Pointer[disk]
 	problem atomic.Pointer[error]
+	// isOpening is set while the attachment that Open has started is in progress.
+	isOpening atomic.Bool
 
 	// Only Open and MaintainDisk use the other fields.
 
@@ -38,15 +42,43 @@ func (store *Store) attachDisks() error {
 	}
 	for _, slot := range store.slots {
 		if slot.directory != store.config.Directory {
-			err := createDirectories(store.config.DiskFileSystem, slot.directory)
-			if err == nil {
-				err = store.attachDisk(slot, nil)
-			}
-			store.setProblem(slot, err)
+			store.openSlot(slot)
 		}
 	}
 	store.offlineCount.Add(1) // A disk may have been removed, or the last process may not have queued all its replicas.
 	return nil
+}
+
+// openSlot waits for the attachment of the disk in slot for at most Config.AttachTimeout.
+func (store *Store) openSlot(slot *diskSlot) {
+	// Whoever sets isDecided first decides whether the verification of Open covers the disk.
+	var isDecided atomic.Bool
+	done := make(chan struct{})
+	slot.isOpening.Store(true)
+	slot.problem.Store(new(errors.New("its attachment has not ended: it is slow or has stalled")))
+	store.diskWorkers.Go(func() {
+		defer close(done)
+		defer slot.isOpening.Store(false)
+		err := createDirectories(store.config.DiskFileSystem, slot.directory)
+		if err == nil {
+			err = store.attachDisk(slot, func(disk *disk) error {
+				if isDecided.Swap(true) {
+					return store.verifyDisk(disk)
+				}
+				return nil
+			})
+		}
+		store.setProblem(slot, err)
+	})
+	select {
+	case <-done:
+	case <-time.After(cmp.Or(store.config.AttachTimeout, defaultAttachTimeout)):
+		if isDecided.Swap(true) {
+			<-done
+		} else {
+			store.config.Logger.Warn("a disk is slow or has stalled; the node starts without it", "directory", slot.directory)
+		}
+	}
 }
 
 // attachInternalDisk attaches the segments beside the index. Without a slot they stay readable, and get no new replicas.
@@ -72,7 +104,9 @@ func (store *Store) attachInternalDisk() error {
 }
 
 func (store *Store) addDisk(added *disk) {
-	added.lanes = newLaneSet(store, added)
+	added.lanes, added.failed = newLaneSet(store, added), make(chan struct{})
+	store.attachMutex.Lock()
+	defer store.attachMutex.Unlock()
 	disks := maps.Clone(*store.disks.Load())
 	disks[added.number] = added
 	store.disks.Store(&disks)
@@ -86,7 +120,7 @@ func (store *Store) HasExternalDisks() bool {
 	return len(store.getDiskRows()) > 0 || !slices.Equal(store.config.Disks, []string{store.config.Directory})
 }
 
-// updateDiskRows requires attachMutex, except during Open.
+// updateDiskRows requires attachMutex.
 func (store *Store) updateDiskRows(change func(*indexUpdate, map[uint32]*pb.ExtentDisk)) error {
 	next := &pb.ExtentDisks{Disks: map[uint32]*pb.ExtentDisk{}}
 	maps.Copy(next.Disks, store.getDiskRows())
@@ -160,13 +194,17 @@ func (store *Store) isOnRootFileSystem(directory string) bool {
 	return store.getDevice(directory) == store.getDevice("/")
 }
 
-// attachDisk makes the disk in slot online. verify, if not nil, runs before that.
+// attachDisk makes the disk in slot online. verify runs before that.
 func (store *Store) attachDisk(slot *diskSlot, verify func(*disk) error) error {
 	// Nothing is written to a disk before it is known to be this node's.
 	number, err := store.identifyDisk(slot.directory)
 	if err != nil {
 		return err
 	}
+	if _, isAttaching := store.attachingDisks.LoadOrStore(number, true); isAttaching {
+		return errors.New("it is a copy of a disk that the node is attaching: empty one of them")
+	}
+	defer store.attachingDisks.Delete(number)
 	// The slot of a failed disk closes its files. Until then, a put may still be writing to them.
 	if previous := store.getDisk(number); previous != nil && slices.ContainsFunc(store.slots, func(other *diskSlot) bool { return other.disk.Load() == previous }) {
 		return fmt.Errorf("the node has yet to close it at %q", previous.directory)
@@ -181,7 +219,7 @@ func (store *Store) attachDisk(slot *diskSlot, verify func(*disk) error) error {
 	}
 	store.addDisk(attached)
 	slot.disk.Store(attached)
-	if err = store.recoverSegments(attached); err == nil && verify != nil {
+	if err = store.recoverSegments(attached); err == nil {
 		err = verify(attached)
 	}
 	if err != nil {
@@ -218,6 +256,8 @@ func (store *Store) registerDisk(disk *disk) error {
 		return err
 	}
 	row := &pb.ExtentDisk{Directory: disk.directory, IsOnRootFileSystem: store.isOnRootFileSystem(disk.directory)}
+	store.attachMutex.Lock()
+	defer store.attachMutex.Unlock()
 	return store.updateDiskRows(func(update *indexUpdate, disks map[uint32]*pb.ExtentDisk) {
 		disks[disk.number] = row
 		update.SetRow(makeMountDepthKey(disk.directory), depth)
@@ -228,6 +268,9 @@ func (store *Store) registerDisk(disk *disk) error {
 // the segments that the index lacks. It must be called periodically, by one goroutine per index, so that a stalled disk delays no other.
 func (store *Store) MaintainDisk(ctx context.Context, index int) error {
 	slot := store.slots[index]
+	if slot.isOpening.Load() {
+		return nil
+	}
 	if current := slot.disk.Load(); current != nil {
 		err := store.probeDisk(current)
 		if err == nil && current.isOnline.Load() {
@@ -238,7 +281,9 @@ func (store *Store) MaintainDisk(ctx context.Context, index int) error {
 		}
 		store.setProblem(slot, current.getFailure())
 		_ = store.closeDisk(current) // The disk has failed.
-		slot.failedDisk = current
+		if !errors.Is(current.getFailure(), errStalled) {
+			slot.failedDisk = current
+		}
 		slot.disk.Store(nil)
 	}
 	if slot.failedDisk != nil && store.probeDisk(slot.failedDisk) == nil {
@@ -263,8 +308,6 @@ func (store *Store) reattachDisk(slot *diskSlot) error {
 			return err
 		}
 	}
-	store.attachMutex.Lock()
-	defer store.attachMutex.Unlock()
 	err := store.attachDisk(slot, store.verifyDisk)
 	if err == nil {
 		store.config.Logger.Info("a disk is online", "directory", slot.directory, "replica_bytes", getReplicaBytes(store.GetState(), slot.disk.Load().number))

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -11,6 +12,9 @@ import (
 
 // maxReclaimCount limits the garbage rows that Reclaim holds in memory.
 const maxReclaimCount = 4096
+
+// maxPunchCount keeps one call of PunchHoles well below stalledCallAge.
+const maxPunchCount = 128
 
 // Audit is a compare-and-delete on replicas: begin it, ask for verdicts, then finish it.
 type Audit struct {
@@ -94,25 +98,42 @@ type segmentGarbage struct {
 }
 
 // Reclaim returns the disk space of freed replicas to the file system. It needs IsVerified: an index with lost rows
-// could count a segment as empty.
-func (store *Store) Reclaim() error {
+// could count a segment as empty. The disks work concurrently, and a slow one continues after the call.
+func (store *Store) Reclaim() (err error) {
 	store.reclaimMutex.Lock()
 	defer store.reclaimMutex.Unlock()
-	for store.IsVerified() && store.hasGarbage.Swap(false) {
-		// The garbage of an offline disk waits for its return.
-		for _, disk := range store.listOnlineDisks() {
-			if err := store.checkDiskError(disk, store.reclaimBatch(disk)); err != nil {
-				store.hasGarbage.Store(true)
-				return err
-			}
+	if !store.IsVerified() {
+		return nil
+	}
+	hasGarbage, results := store.hasGarbage.Swap(false), map[*disk]<-chan error{}
+	// The garbage of an offline disk waits for its return.
+	for _, disk := range store.listOnlineDisks() {
+		if hasGarbage {
+			disk.hasGarbage.Store(true)
+		}
+		if disk.hasGarbage.Load() && !disk.isSlow() {
+			results[disk] = store.startOnDisk(disk, func() error { return store.reclaimDisk(disk) })
+		}
+	}
+	for disk, result := range results {
+		err = errors.Join(err, disk.waitUnlessSlow(result))
+	}
+	return err
+}
+
+func (store *Store) reclaimDisk(disk *disk) error {
+	disk.reclaimMutex.Lock()
+	defer disk.reclaimMutex.Unlock()
+	for disk.getFailure() == nil && disk.hasGarbage.Swap(false) {
+		if err := store.checkDiskError(disk, store.reclaimBatch(disk)); err != nil {
+			disk.hasGarbage.Store(true)
+			return err
 		}
 	}
 	return nil
 }
 
 func (store *Store) reclaimBatch(disk *disk) error {
-	disk.reclaimMutex.Lock()
-	defer disk.reclaimMutex.Unlock()
 	segments, err := store.listGarbage(disk)
 	if err != nil || len(segments) == 0 {
 		return err
@@ -160,7 +181,7 @@ func (store *Store) listGarbage(disk *disk) ([]*segmentGarbage, error) {
 		return rowCount < maxReclaimCount
 	})
 	if rowCount == maxReclaimCount {
-		store.hasGarbage.Store(true)
+		disk.hasGarbage.Store(true)
 	}
 	for _, garbage := range segments {
 		var liveCount rows.Number
@@ -176,6 +197,7 @@ func (store *Store) listGarbage(disk *disk) ([]*segmentGarbage, error) {
 func (store *Store) deallocateGarbage(disk *disk, garbage *segmentGarbage) error {
 	fileSystem, path := disk.fileSystem, store.getSegmentPath(garbage.segment)
 	if garbage.isWhole {
+		defer disk.calls.beginCall()()
 		if err := fileSystem.Remove(path); err != nil {
 			return err
 		}
@@ -189,5 +211,10 @@ func (store *Store) deallocateGarbage(disk *disk, garbage *segmentGarbage) error
 			holes = append(holes, hole)
 		}
 	}
-	return fileSystem.PunchHoles(path, holes)
+	for chunk := range slices.Chunk(holes, maxPunchCount) {
+		if err := disk.runCall(func() error { return fileSystem.PunchHoles(path, chunk) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }

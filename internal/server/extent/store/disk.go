@@ -39,10 +39,15 @@ type disk struct {
 	// isOnline is set once the disk's replicas count, and is cleared for good when failure is set.
 	isOnline atomic.Bool
 	failure  atomic.Pointer[error]
+	// failed is closed when failure is set.
+	failed   chan struct{}
+	calls    callAges
 	putCount atomic.Int32
+	// hasGarbage is Store.hasGarbage for this disk.
+	hasGarbage atomic.Bool
 	// isImported is set once the index has the replicas of all segments.
 	isImported atomic.Bool
-	// reclaimMutex serialises reclaimBatch, and guards scannedSegment, which an import is reading.
+	// reclaimMutex serialises reclaimDisk, and guards scannedSegment, which an import is reading.
 	reclaimMutex   sync.Mutex
 	scannedSegment uint64
 }
@@ -94,6 +99,7 @@ func (store *Store) failDisk(disk *disk, cause error) {
 	defer store.updateMutex.Unlock()
 	if disk.failure.CompareAndSwap(nil, &cause) {
 		disk.isOnline.Store(false)
+		close(disk.failed)
 		store.offlineCount.Add(1)
 		store.config.Logger.Error("a disk has failed; the node copies its replicas from the other nodes", "directory", disk.directory, "error", cause.Error())
 	}
@@ -119,7 +125,7 @@ func isResourceError(err error) bool {
 	return slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}, errno)
 }
 
-// putRecord repeats the put on another disk if its own fails.
+// putRecord repeats the put on another disk if its own fails or stalls.
 func (store *Store) putRecord(claim *pb.ExtentClaim, run block.Run, options PutOptions) error {
 	for {
 		disk, err := store.selectDisk(block.GetID(claim.Extent), int64(len(run.Data)))
@@ -127,7 +133,9 @@ func (store *Store) putRecord(claim *pb.ExtentClaim, run block.Run, options PutO
 			return err
 		}
 		disk.putCount.Add(1)
-		err = disk.lanes.selectLane(len(run.Data), options.IsBackground).putRecord(claim, run, !options.IsSecondary || len(run.Data) <= maxSmallLength)
+		err = store.runUnlessFailed(disk, func() error {
+			return disk.lanes.selectLane(len(run.Data), options.IsBackground).putRecord(claim, run, !options.IsSecondary || len(run.Data) <= maxSmallLength)
+		})
 		disk.putCount.Add(-1)
 		if err == nil || store.checkDiskError(disk, err) != nil {
 			return err
@@ -136,7 +144,10 @@ func (store *Store) putRecord(claim *pb.ExtentClaim, run block.Run, options PutO
 }
 
 // closeDisk seals the open segments, unless disk has failed, and closes its files, so that it can be unmounted.
+// It waits for the writes that have stalled.
 func (store *Store) closeDisk(disk *disk) error {
+	disk.reclaimMutex.Lock()
+	defer disk.reclaimMutex.Unlock()
 	err := store.checkDiskError(disk, disk.lanes.sealAll())
 	if disk.lock != nil {
 		err = errors.Join(err, store.checkDiskError(disk, disk.lock.Close()))

@@ -51,8 +51,8 @@ func (store *Store) selectDisk(id block.ID, length int64) (*disk, error) {
 		space, _ := store.MeasureFileSystem(disk.directory) // After an error the space is 0.
 		// The caller has checked the total space, so a disk that lacks it is chosen only if all do, and then the least full.
 		score := float64(space.UnusedBytes - length)
-		if score > 0 && disk.putCount.Load() >= maxDiskPutCount {
-			score = 1 / float64(disk.putCount.Load())
+		if score > 0 && (disk.putCount.Load() >= maxDiskPutCount || disk.isSlow()) {
+			score = 1 / float64(max(1, disk.putCount.Load()))
 		} else if score > 0 {
 			score = 1 + computeDiskScore(unit, disk.number, space.UnusedBytes-length)
 		}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -23,6 +24,8 @@ var faultSeedCount = flag.Uint64("fault-seed-count", 12, "the number of seeds of
 type faultyFileSystem struct {
 	memoryFileSystem
 	memory *vfs.MemFS
+	// stall, if set, runs before each call.
+	stall atomic.Pointer[errorfs.InjectorFunc]
 
 	mutex                            sync.Mutex
 	callCount, failedCall, crashCall int
@@ -41,6 +44,9 @@ func newFaultyFileSystem(memory *vfs.MemFS) *faultyFileSystem {
 func (faulty *faultyFileSystem) injectFault(operation errorfs.Op) error {
 	if !strings.HasPrefix(operation.Path, "/disk") {
 		return nil
+	}
+	if stall := faulty.stall.Load(); stall != nil {
+		_ = (*stall)(operation)
 	}
 	faulty.mutex.Lock()
 	defer faulty.mutex.Unlock()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"syscall"
@@ -35,6 +36,19 @@ func NewLocalFileSystem(onFailure diskio.FailureHandler) FileSystem {
 }
 
 type localFileSystem struct{ vfs.FS }
+
+// Lock replaces that of Pebble, which holds a mutex of the whole process while it creates the file, so a stalled disk would block the others.
+// Their locks exclude each other.
+func (localFileSystem) Lock(path string) (io.Closer, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
 
 func (localFileSystem) PunchHoles(path string, ranges []ByteRange) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)

@@ -86,6 +86,7 @@ func (store *Store) probeDisk(disk *disk) error {
 	if disk.isInternal {
 		return nil
 	}
+	defer disk.calls.beginCall()()
 	label, err := readLabel(disk.fileSystem, disk.directory)
 	var info fs.FileInfo
 	if err == nil {

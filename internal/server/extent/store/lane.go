@@ -138,7 +138,7 @@ func (lane *lane) appendRecord(replica *pb.ExtentReplica, data []byte, isCached 
 	if err != nil {
 		return nil, err
 	}
-	if err := lane.writeRecordLocked(header, data); err != nil {
+	if err := lane.disk.runCall(func() error { return lane.writeRecordLocked(header, data) }); err != nil {
 		// A shorter record over the partial one would leave user data where replay expects a header.
 		return nil, errors.Join(err, lane.sealLocked())
 	}
@@ -189,7 +189,7 @@ func (lane *lane) flushNextGroup() {
 	}
 	// After a failed fsync the kernel may have dropped the pages, and a later fsync would succeed.
 	if lane.flushErr == nil {
-		err := group.file.SyncData()
+		err := lane.disk.runCall(group.file.SyncData)
 		if err == nil {
 			err = lane.store.indexRecords(lane.disk, group.replicas)
 		}

@@ -145,6 +145,7 @@ func (store *Store) readReplica(replica *pb.ExtentReplica, run block.Run) error 
 	if !store.isDiskOnline(getDiskNumber(replica.Segment)) {
 		return fmt.Errorf("%w: extent %v: %w", block.ErrCorrupt, block.GetID(replica.Claim.Extent), ErrDiskOffline)
 	}
+	defer store.getDisk(getDiskNumber(replica.Segment)).calls.beginCall()()
 	file, err := store.config.FileSystem.Open(store.getSegmentPath(replica.Segment))
 	if err == nil {
 		defer file.Close()

@@ -134,6 +134,7 @@ func (store *Store) createSegment(disk *disk, key uint64) (segment uint64, file 
 	}); err != nil {
 		return 0, nil, err
 	}
+	defer disk.calls.beginCall()()
 	if file, err = disk.fileSystem.Create(store.getSegmentPath(segment), vfs.WriteCategoryUnspecified); err != nil {
 		return 0, nil, errors.Join(err, store.sealSegment(segment, 0))
 	}

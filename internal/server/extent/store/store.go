@@ -74,7 +74,9 @@ type Config struct {
 	SegmentBytes int64
 	// VerificationTimeout is how long Open waits for IsVerified. 0 means 1 s, and a negative value not at all.
 	VerificationTimeout time.Duration
-	Logger              *slog.Logger
+	// AttachTimeout is how long Open waits for each disk, which otherwise comes online later. 0 means 3 s.
+	AttachTimeout time.Duration
+	Logger        *slog.Logger
 	// OnFatalError is called when an fsync in Directory fails, after which the lane refuses every put.
 	OnFatalError func(error)
 	// OnDamage is called when the index turns out to be damaged. A call that needs a damaged row fails.
@@ -89,7 +91,12 @@ type Store struct {
 
 	slots       []*diskSlot
 	indexDevice uint64
-	// attachMutex serialises the changes of disks and diskRows, whose values are immutable. It is locked before updateMutex.
+	// diskWorkers counts the goroutines that may be blocked in a disk while their callers continue.
+	diskWorkers sync.WaitGroup
+	// attachingDisks has the number of each disk whose attachment is in progress.
+	attachingDisks sync.Map
+	// attachMutex serialises the changes of disks and diskRows, whose values are immutable. It is locked before updateMutex, and
+	// never during I/O on a disk.
 	attachMutex sync.Mutex
 	disks       atomic.Pointer[map[uint32]*disk]
 	diskRows    atomic.Pointer[pb.ExtentDisks]
@@ -165,6 +172,7 @@ func (store *Store) Close() error {
 }
 
 func (store *Store) closeDisks() (err error) {
+	store.diskWorkers.Wait()
 	for _, slot := range store.slots {
 		if disk := slot.disk.Load(); disk != nil {
 			err = errors.Join(err, store.closeDisk(disk))

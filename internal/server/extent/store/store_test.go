@@ -52,7 +52,7 @@ func requireError(test testing.TB, actual, expected error) {
 
 func newConfig(fileSystem FileSystem, directory string) Config {
 	return Config{
-		FileSystem: fileSystem, Directory: directory, ShardCount: 1,
+		FileSystem: fileSystem, Directory: directory, ShardCount: 1, AttachTimeout: time.Hour,
 		Logger: slog.New(slog.DiscardHandler), OnFatalError: func(err error) { panic(err) },
 	}
 }

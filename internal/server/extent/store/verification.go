@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -94,6 +95,8 @@ func (store *Store) finishVerification() error {
 	if check.err != nil {
 		return check.err
 	}
+	// A disk that is attached later is verified then.
+	maps.DeleteFunc(check.segmentLengths, func(segment uint64, _ int64) bool { return !store.isDiskOnline(getDiskNumber(segment)) })
 	if err := errors.Join(store.markMissingRecords(store.findShortSegments(check.segmentLengths)), store.SyncIndex()); err != nil {
 		return err
 	}
