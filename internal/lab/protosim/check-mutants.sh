@@ -178,7 +178,7 @@ check_mutant retired-freeze RandomSealing 'has been replaced' \
   protocol/state/freeze.go 'command.IsSealed && inode.Freeze.IsFinal' 'false'
 
 check_mutant extent-reference RandomSealing 'lacks the extent|missing or detached extent' \
-  protocol/shard/audit.go '; !isReleased(verdict) {' '; false {'
+  protocol/shard/reference_audit.go 'scan.verdict = combineVerdicts(scan.verdict, verdict)' '_ = verdict'
 
 check_mutant pin-of-copy CopyOutlives 'the path of the copy fails|timeout of' \
   protocol/shard/pins.go 'return fragment.IsSealed(directory) && (' 'return false && ('

@@ -20,6 +20,7 @@ type extentAuditor struct {
 	compactor     *compactor
 	scanner       *sliceScanner
 	trash         *trashManager
+	referenceScans
 }
 
 func newExtentAuditor(
@@ -28,7 +29,7 @@ func newExtentAuditor(
 ) *extentAuditor {
 	return &extentAuditor{
 		termContext: term, moves: moves, stagingCounts: stagingCounts, peers: peers, rpc: rpc, locator: locator,
-		stager: stager, compactor: compactor, scanner: newSliceScanner(term), trash: trash,
+		stager: stager, compactor: compactor, scanner: newSliceScanner(term), trash: trash, referenceScans: newReferenceScans(),
 	}
 }
 
@@ -121,22 +122,9 @@ func (auditor *extentAuditor) serveAuditRequest(request *pb.Message) *pb.Reply {
 		auditor.keepCapturedExtents(claims, verdicts)
 		return &pb.Reply{Verdicts: verdicts}
 	}
-	var references []*pb.Reference
-	var claimIndices []int
-	for index, claim := range claims {
-		if isReleased(verdicts[index]) {
-			for _, reference := range auditor.view.ListExtentReferences(claim.Extent) {
-				references, claimIndices = append(references, reference), append(claimIndices, index)
-			}
-		}
-	}
-	for index, verdict := range auditor.askHolders(references, ignoresTrash) {
-		if combined := &verdicts[claimIndices[index]]; !isReleased(verdict) {
-			*combined = pb.ExtentVerdict_EXTENT_VERDICT_KEEP
-		} else if *combined == pb.ExtentVerdict_EXTENT_VERDICT_FREE {
-			*combined = verdict
-		}
-	}
+	auditor.applyHolderVerdicts(request, verdicts, func(references []*pb.Reference) []pb.ExtentVerdict {
+		return auditor.askHolders(references, ignoresTrash)
+	})
 	auditor.keepCapturedExtents(claims, verdicts)
 	return &pb.Reply{Verdicts: verdicts}
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/gateway"
@@ -68,7 +69,7 @@ func (service *Service) deliverHints(ctx context.Context) error {
 	var group errgroup.Group
 	for site, claims := range outgoing {
 		group.Go(func() error {
-			for batch := range slices.Chunk(claims, extentrpc.MaxBatchLength) {
+			for batch := range slices.Chunk(removeDuplicateClaims(claims), extentrpc.MaxBatchLength) {
 				if _, err := service.callSite(ctx, site, gateway.NewPriority(pb.Class_CLASS_MIGRATION), newHintRequest(batch)); err != nil {
 					return err
 				}
@@ -77,6 +78,17 @@ func (service *Service) deliverHints(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// removeDuplicateClaims keeps the first claim of each extent. Each copy of a file hints at the extents that they all share.
+func removeDuplicateClaims(claims []*pb.ExtentClaim) []*pb.ExtentClaim {
+	isSeen := map[block.ID]bool{}
+	return slices.DeleteFunc(claims, func(claim *pb.ExtentClaim) bool {
+		id := block.GetID(claim.Extent)
+		isDuplicate := isSeen[id]
+		isSeen[id] = true
+		return isDuplicate
+	})
 }
 
 func newHintRequest(claims []*pb.ExtentClaim) *pb.ExtentRequest {
