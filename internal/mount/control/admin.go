@@ -32,7 +32,7 @@ func RegisterAdmin(server *Server, client *admin.Client) {
 		if _, isQuery := request.Kind.(*pb.AdminRequest_Query); !isQuery && !call.IsPrivileged() {
 			return nil, errors.New("reading stored state reveals every file name, so only root and the user who mounted may do it, and not under root squash")
 		}
-		if request.GetRecoverShard() != nil {
+		if request.GetRecoverShard() != nil || request.GetReplaceReplica() != nil {
 			if err := call.mount.checkWritable(); err != nil {
 				return nil, err
 			}

@@ -54,6 +54,8 @@ type machine struct {
 	index       uint64
 	// startsTrash becomes Result.StartsTrash.
 	startsTrash bool
+	// mayPrecedeBaseline is the result of Program.mayPrecedeBaseline.
+	mayPrecedeBaseline bool
 }
 
 // Apply applies the encoded pb.Command at log position index to the rows of shard at site.
@@ -64,12 +66,17 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 
 // ApplyInProgram is Apply in a program that knows the formats up to latest.
 func ApplyInProgram(latest format.Version, site, shard uint32, store kv.Store, index uint64, encoded []byte) any {
+	return Program{Latest: latest}.Apply(site, shard, store, index, encoded)
+}
+
+// Apply is the function Apply in program.
+func (program Program) Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any {
 	command := new(pb.Command)
 	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
 		panic(fmt.Errorf("decode command %d of shard %d: %w", index, shard, err))
 	}
-	state := &machine{View: NewView(store), store: store, site: site, shard: shard, index: index}
-	if err := state.adoptFormat(command, encoded, latest); err != nil {
+	state := &machine{View: NewView(store), store: store, site: site, shard: shard, index: index, mayPrecedeBaseline: program.mayPrecedeBaseline(command)}
+	if err := state.adoptFormat(command, encoded, program.Latest); err != nil {
 		panic(fmt.Errorf("apply command %d of shard %d: %w", index, shard, err))
 	}
 	result := new(Result)

@@ -16,6 +16,25 @@ func (view View) GetFormat() format.Version {
 // IsFormatActive reports whether a command may write version. The answer depends on the log alone, so all replicas agree.
 func (view View) IsFormatActive(version format.Version) bool { return view.GetFormat() >= version }
 
+// Program describes the node that applies a log.
+type Program struct {
+	// Latest is the newest format that the program knows.
+	Latest format.Version
+	// WasBelowBaseline states that a program after format.Baseline has opened the node's data in a format before it.
+	WasBelowBaseline bool
+}
+
+// mayPrecedeBaseline reports whether command may be from a format before format.Baseline, whose rows it must then produce.
+// Such a command is encoded like one of that format, and only later programs add their own. The node's history tells the two apart.
+func (program Program) mayPrecedeBaseline(command *pb.Command) bool {
+	return program.WasBelowBaseline && command.Format == 0 && command.WriterLatestFormat == 0
+}
+
+// precedesBaseline reports whether the change is from a format before format.Baseline, which had no trash.
+func (edit *change) precedesBaseline() bool {
+	return edit.state.mayPrecedeBaseline && edit.origin.GetTrashRetentionNs() == 0
+}
+
 // adoptFormat stores the format of command. It fails if a program that knows the formats up to latest might apply
 // command in another way than its writer does.
 func (state *machine) adoptFormat(command *pb.Command, encoded []byte, latest format.Version) error {

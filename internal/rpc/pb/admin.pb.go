@@ -94,6 +94,7 @@ type AdminRequest struct {
 	//	*AdminRequest_ReadShard
 	//	*AdminRequest_InspectExtents
 	//	*AdminRequest_DigestShard
+	//	*AdminRequest_ReplaceReplica
 	//	*AdminRequest_ReportHistory
 	//	*AdminRequest_RecoverShard
 	//	*AdminRequest_AcceptDisks
@@ -203,6 +204,15 @@ func (x *AdminRequest) GetDigestShard() uint32 {
 		}
 	}
 	return 0
+}
+
+func (x *AdminRequest) GetReplaceReplica() *ReplicaReplacement {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_ReplaceReplica); ok {
+			return x.ReplaceReplica
+		}
+	}
+	return nil
 }
 
 func (x *AdminRequest) GetReportHistory() *SiteReport {
@@ -320,6 +330,10 @@ type AdminRequest_DigestShard struct {
 	DigestShard uint32 `protobuf:"varint,7,opt,name=digest_shard,json=digestShard,proto3,oneof"`
 }
 
+type AdminRequest_ReplaceReplica struct {
+	ReplaceReplica *ReplicaReplacement `protobuf:"bytes,8,opt,name=replace_replica,json=replaceReplica,proto3,oneof"`
+}
+
 type AdminRequest_ReportHistory struct {
 	// report_history needs a node certificate.
 	ReportHistory *SiteReport `protobuf:"bytes,16,opt,name=report_history,json=reportHistory,proto3,oneof"`
@@ -379,6 +393,8 @@ func (*AdminRequest_InspectExtents) isAdminRequest_Kind() {}
 
 func (*AdminRequest_DigestShard) isAdminRequest_Kind() {}
 
+func (*AdminRequest_ReplaceReplica) isAdminRequest_Kind() {}
+
 func (*AdminRequest_ReportHistory) isAdminRequest_Kind() {}
 
 func (*AdminRequest_RecoverShard) isAdminRequest_Kind() {}
@@ -399,6 +415,59 @@ func (*AdminRequest_ReadAudit) isAdminRequest_Kind() {}
 
 func (*AdminRequest_RecordCommand) isAdminRequest_Kind() {}
 
+// ReplicaReplacement has the leader of shard send its rows again to the voter on node, whose own differ.
+type ReplicaReplacement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Node          uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaReplacement) Reset() {
+	*x = ReplicaReplacement{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaReplacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaReplacement) ProtoMessage() {}
+
+func (x *ReplicaReplacement) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaReplacement.ProtoReflect.Descriptor instead.
+func (*ReplicaReplacement) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReplicaReplacement) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReplicaReplacement) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
 // ShardRecovery is refused unless the site map has the removed sites that recover names.
 type ShardRecovery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -410,7 +479,7 @@ type ShardRecovery struct {
 
 func (x *ShardRecovery) Reset() {
 	*x = ShardRecovery{}
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +491,7 @@ func (x *ShardRecovery) String() string {
 func (*ShardRecovery) ProtoMessage() {}
 
 func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +504,7 @@ func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecovery.ProtoReflect.Descriptor instead.
 func (*ShardRecovery) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ShardRecovery) GetShard() uint32 {
@@ -482,7 +551,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +563,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +576,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{2}
+	return file_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AdminResponse) GetCapacity() *Capacity {
@@ -634,7 +703,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +715,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +728,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TrafficReport) GetMount() uint64 {
@@ -695,7 +764,7 @@ type TrafficShare struct {
 
 func (x *TrafficShare) Reset() {
 	*x = TrafficShare{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +776,7 @@ func (x *TrafficShare) String() string {
 func (*TrafficShare) ProtoMessage() {}
 
 func (x *TrafficShare) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +789,7 @@ func (x *TrafficShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficShare.ProtoReflect.Descriptor instead.
 func (*TrafficShare) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TrafficShare) GetSourceSite() uint32 {
@@ -789,7 +858,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +870,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +883,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetNode() uint32 {
@@ -1009,7 +1078,7 @@ type DiskStatus struct {
 
 func (x *DiskStatus) Reset() {
 	*x = DiskStatus{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1090,7 @@ func (x *DiskStatus) String() string {
 func (*DiskStatus) ProtoMessage() {}
 
 func (x *DiskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1103,7 @@ func (x *DiskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskStatus.ProtoReflect.Descriptor instead.
 func (*DiskStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DiskStatus) GetPath() string {
@@ -1092,7 +1161,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1173,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1186,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1160,7 +1229,7 @@ type LeaderStatus struct {
 
 func (x *LeaderStatus) Reset() {
 	*x = LeaderStatus{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1241,7 @@ func (x *LeaderStatus) String() string {
 func (*LeaderStatus) ProtoMessage() {}
 
 func (x *LeaderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1254,7 @@ func (x *LeaderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderStatus.ProtoReflect.Descriptor instead.
 func (*LeaderStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaderStatus) GetGroup() uint32 {
@@ -1251,7 +1320,7 @@ type MobilityStatus struct {
 
 func (x *MobilityStatus) Reset() {
 	*x = MobilityStatus{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1332,7 @@ func (x *MobilityStatus) String() string {
 func (*MobilityStatus) ProtoMessage() {}
 
 func (x *MobilityStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1345,7 @@ func (x *MobilityStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MobilityStatus.ProtoReflect.Descriptor instead.
 func (*MobilityStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MobilityStatus) GetMovesStaging() uint64 {
@@ -1328,7 +1397,7 @@ type MobilityCounters struct {
 
 func (x *MobilityCounters) Reset() {
 	*x = MobilityCounters{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1409,7 @@ func (x *MobilityCounters) String() string {
 func (*MobilityCounters) ProtoMessage() {}
 
 func (x *MobilityCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1422,7 @@ func (x *MobilityCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MobilityCounters.ProtoReflect.Descriptor instead.
 func (*MobilityCounters) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MobilityCounters) GetReleasedCount() uint64 {
@@ -1409,7 +1478,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1490,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1503,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LinkStatus) GetPeerSite() uint32 {
@@ -1491,7 +1560,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x06roamfs\x1a\rclients.proto\x1a\fformat.proto\x1a\n" +
-	"fsck.proto\x1a\fhealth.proto\x1a\x10protection.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xd9\x06\n" +
+	"fsck.proto\x1a\fhealth.proto\x1a\x10protection.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xa0\a\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12*\n" +
@@ -1500,7 +1569,8 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"read_shard\x18\x05 \x01(\v2\x10.roamfs.FsckReadH\x00R\treadShard\x12>\n" +
 	"\x0finspect_extents\x18\x06 \x01(\v2\x13.roamfs.FsckInspectH\x00R\x0einspectExtents\x12#\n" +
-	"\fdigest_shard\x18\a \x01(\rH\x00R\vdigestShard\x12;\n" +
+	"\fdigest_shard\x18\a \x01(\rH\x00R\vdigestShard\x12E\n" +
+	"\x0freplace_replica\x18\b \x01(\v2\x1a.roamfs.ReplicaReplacementH\x00R\x0ereplaceReplica\x12;\n" +
 	"\x0ereport_history\x18\x10 \x01(\v2\x12.roamfs.SiteReportH\x00R\rreportHistory\x12<\n" +
 	"\rrecover_shard\x18\x11 \x01(\v2\x15.roamfs.ShardRecoveryH\x00R\frecoverShard\x12#\n" +
 	"\faccept_disks\x18\x12 \x01(\bH\x00R\vacceptDisks\x12)\n" +
@@ -1513,7 +1583,10 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"read_audit\x18\x8f\x02 \x01(\v2\x11.roamfs.ReadAuditH\x00R\treadAudit\x12?\n" +
 	"\x0erecord_command\x18\x90\x02 \x01(\v2\x15.roamfs.CommandRecordH\x00R\rrecordCommandB\x06\n" +
-	"\x04kind\"P\n" +
+	"\x04kind\">\n" +
+	"\x12ReplicaReplacement\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\rR\x04node\"P\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
 	"\arecover\x18\x02 \x01(\v2\x0f.roamfs.RecoverR\arecover\"\x90\x06\n" +
@@ -1645,84 +1718,86 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_admin_proto_goTypes = []any{
-	(AdminQuery)(0),           // 0: roamfs.AdminQuery
-	(*AdminRequest)(nil),      // 1: roamfs.AdminRequest
-	(*ShardRecovery)(nil),     // 2: roamfs.ShardRecovery
-	(*AdminResponse)(nil),     // 3: roamfs.AdminResponse
-	(*TrafficReport)(nil),     // 4: roamfs.TrafficReport
-	(*TrafficShare)(nil),      // 5: roamfs.TrafficShare
-	(*NodeStatus)(nil),        // 6: roamfs.NodeStatus
-	(*DiskStatus)(nil),        // 7: roamfs.DiskStatus
-	(*ReplicaStatus)(nil),     // 8: roamfs.ReplicaStatus
-	(*LeaderStatus)(nil),      // 9: roamfs.LeaderStatus
-	(*MobilityStatus)(nil),    // 10: roamfs.MobilityStatus
-	(*MobilityCounters)(nil),  // 11: roamfs.MobilityCounters
-	(*LinkStatus)(nil),        // 12: roamfs.LinkStatus
-	(*MembershipChange)(nil),  // 13: roamfs.MembershipChange
-	(*FsckRead)(nil),          // 14: roamfs.FsckRead
-	(*FsckInspect)(nil),       // 15: roamfs.FsckInspect
-	(*SiteReport)(nil),        // 16: roamfs.SiteReport
-	(*ListClients)(nil),       // 17: roamfs.ListClients
-	(*ReadAudit)(nil),         // 18: roamfs.ReadAudit
-	(*CommandRecord)(nil),     // 19: roamfs.CommandRecord
-	(*Recover)(nil),           // 20: roamfs.Recover
-	(*Capacity)(nil),          // 21: roamfs.Capacity
-	(*SiteMap)(nil),           // 22: roamfs.SiteMap
-	(*FsckPage)(nil),          // 23: roamfs.FsckPage
-	(*FsckReplicaCounts)(nil), // 24: roamfs.FsckReplicaCounts
-	(*FsckDigest)(nil),        // 25: roamfs.FsckDigest
-	(*SitePosition)(nil),      // 26: roamfs.SitePosition
-	(*RecoveryReply)(nil),     // 27: roamfs.RecoveryReply
-	(*SiteHistory)(nil),       // 28: roamfs.SiteHistory
-	(*ClientStatus)(nil),      // 29: roamfs.ClientStatus
-	(*AuditPage)(nil),         // 30: roamfs.AuditPage
-	(*Degradation)(nil),       // 31: roamfs.Degradation
-	(*NodeVersion)(nil),       // 32: roamfs.NodeVersion
-	(*ProtectionStatus)(nil),  // 33: roamfs.ProtectionStatus
+	(AdminQuery)(0),            // 0: roamfs.AdminQuery
+	(*AdminRequest)(nil),       // 1: roamfs.AdminRequest
+	(*ReplicaReplacement)(nil), // 2: roamfs.ReplicaReplacement
+	(*ShardRecovery)(nil),      // 3: roamfs.ShardRecovery
+	(*AdminResponse)(nil),      // 4: roamfs.AdminResponse
+	(*TrafficReport)(nil),      // 5: roamfs.TrafficReport
+	(*TrafficShare)(nil),       // 6: roamfs.TrafficShare
+	(*NodeStatus)(nil),         // 7: roamfs.NodeStatus
+	(*DiskStatus)(nil),         // 8: roamfs.DiskStatus
+	(*ReplicaStatus)(nil),      // 9: roamfs.ReplicaStatus
+	(*LeaderStatus)(nil),       // 10: roamfs.LeaderStatus
+	(*MobilityStatus)(nil),     // 11: roamfs.MobilityStatus
+	(*MobilityCounters)(nil),   // 12: roamfs.MobilityCounters
+	(*LinkStatus)(nil),         // 13: roamfs.LinkStatus
+	(*MembershipChange)(nil),   // 14: roamfs.MembershipChange
+	(*FsckRead)(nil),           // 15: roamfs.FsckRead
+	(*FsckInspect)(nil),        // 16: roamfs.FsckInspect
+	(*SiteReport)(nil),         // 17: roamfs.SiteReport
+	(*ListClients)(nil),        // 18: roamfs.ListClients
+	(*ReadAudit)(nil),          // 19: roamfs.ReadAudit
+	(*CommandRecord)(nil),      // 20: roamfs.CommandRecord
+	(*Recover)(nil),            // 21: roamfs.Recover
+	(*Capacity)(nil),           // 22: roamfs.Capacity
+	(*SiteMap)(nil),            // 23: roamfs.SiteMap
+	(*FsckPage)(nil),           // 24: roamfs.FsckPage
+	(*FsckReplicaCounts)(nil),  // 25: roamfs.FsckReplicaCounts
+	(*FsckDigest)(nil),         // 26: roamfs.FsckDigest
+	(*SitePosition)(nil),       // 27: roamfs.SitePosition
+	(*RecoveryReply)(nil),      // 28: roamfs.RecoveryReply
+	(*SiteHistory)(nil),        // 29: roamfs.SiteHistory
+	(*ClientStatus)(nil),       // 30: roamfs.ClientStatus
+	(*AuditPage)(nil),          // 31: roamfs.AuditPage
+	(*Degradation)(nil),        // 32: roamfs.Degradation
+	(*NodeVersion)(nil),        // 33: roamfs.NodeVersion
+	(*ProtectionStatus)(nil),   // 34: roamfs.ProtectionStatus
 }
 var file_admin_proto_depIdxs = []int32{
 	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
-	13, // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
-	14, // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
-	15, // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
-	16, // 4: roamfs.AdminRequest.report_history:type_name -> roamfs.SiteReport
-	2,  // 5: roamfs.AdminRequest.recover_shard:type_name -> roamfs.ShardRecovery
-	4,  // 6: roamfs.AdminRequest.report_traffic:type_name -> roamfs.TrafficReport
-	17, // 7: roamfs.AdminRequest.list_clients:type_name -> roamfs.ListClients
-	18, // 8: roamfs.AdminRequest.read_audit:type_name -> roamfs.ReadAudit
-	19, // 9: roamfs.AdminRequest.record_command:type_name -> roamfs.CommandRecord
-	20, // 10: roamfs.ShardRecovery.recover:type_name -> roamfs.Recover
-	21, // 11: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
-	22, // 12: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
-	6,  // 13: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
-	23, // 14: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
-	24, // 15: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
-	25, // 16: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
-	26, // 17: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
-	27, // 18: roamfs.AdminResponse.recovery:type_name -> roamfs.RecoveryReply
-	28, // 19: roamfs.AdminResponse.history:type_name -> roamfs.SiteHistory
-	5,  // 20: roamfs.AdminResponse.traffic_by_path:type_name -> roamfs.TrafficShare
-	5,  // 21: roamfs.AdminResponse.traffic_by_mount:type_name -> roamfs.TrafficShare
-	29, // 22: roamfs.AdminResponse.clients:type_name -> roamfs.ClientStatus
-	30, // 23: roamfs.AdminResponse.audit_page:type_name -> roamfs.AuditPage
-	5,  // 24: roamfs.TrafficReport.shares:type_name -> roamfs.TrafficShare
-	21, // 25: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
-	9,  // 26: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
-	12, // 27: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
-	8,  // 28: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
-	31, // 29: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
-	11, // 30: roamfs.NodeStatus.mobility:type_name -> roamfs.MobilityCounters
-	32, // 31: roamfs.NodeStatus.version:type_name -> roamfs.NodeVersion
-	7,  // 32: roamfs.NodeStatus.disks:type_name -> roamfs.DiskStatus
-	33, // 33: roamfs.NodeStatus.protections:type_name -> roamfs.ProtectionStatus
-	10, // 34: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	14, // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
+	15, // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
+	16, // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
+	2,  // 4: roamfs.AdminRequest.replace_replica:type_name -> roamfs.ReplicaReplacement
+	17, // 5: roamfs.AdminRequest.report_history:type_name -> roamfs.SiteReport
+	3,  // 6: roamfs.AdminRequest.recover_shard:type_name -> roamfs.ShardRecovery
+	5,  // 7: roamfs.AdminRequest.report_traffic:type_name -> roamfs.TrafficReport
+	18, // 8: roamfs.AdminRequest.list_clients:type_name -> roamfs.ListClients
+	19, // 9: roamfs.AdminRequest.read_audit:type_name -> roamfs.ReadAudit
+	20, // 10: roamfs.AdminRequest.record_command:type_name -> roamfs.CommandRecord
+	21, // 11: roamfs.ShardRecovery.recover:type_name -> roamfs.Recover
+	22, // 12: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
+	23, // 13: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
+	7,  // 14: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
+	24, // 15: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
+	25, // 16: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
+	26, // 17: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
+	27, // 18: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
+	28, // 19: roamfs.AdminResponse.recovery:type_name -> roamfs.RecoveryReply
+	29, // 20: roamfs.AdminResponse.history:type_name -> roamfs.SiteHistory
+	6,  // 21: roamfs.AdminResponse.traffic_by_path:type_name -> roamfs.TrafficShare
+	6,  // 22: roamfs.AdminResponse.traffic_by_mount:type_name -> roamfs.TrafficShare
+	30, // 23: roamfs.AdminResponse.clients:type_name -> roamfs.ClientStatus
+	31, // 24: roamfs.AdminResponse.audit_page:type_name -> roamfs.AuditPage
+	6,  // 25: roamfs.TrafficReport.shares:type_name -> roamfs.TrafficShare
+	22, // 26: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
+	10, // 27: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
+	13, // 28: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
+	9,  // 29: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
+	32, // 30: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
+	12, // 31: roamfs.NodeStatus.mobility:type_name -> roamfs.MobilityCounters
+	33, // 32: roamfs.NodeStatus.version:type_name -> roamfs.NodeVersion
+	8,  // 33: roamfs.NodeStatus.disks:type_name -> roamfs.DiskStatus
+	34, // 34: roamfs.NodeStatus.protections:type_name -> roamfs.ProtectionStatus
+	11, // 35: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1743,6 +1818,7 @@ func file_admin_proto_init() {
 		(*AdminRequest_ReadShard)(nil),
 		(*AdminRequest_InspectExtents)(nil),
 		(*AdminRequest_DigestShard)(nil),
+		(*AdminRequest_ReplaceReplica)(nil),
 		(*AdminRequest_ReportHistory)(nil),
 		(*AdminRequest_RecoverShard)(nil),
 		(*AdminRequest_AcceptDisks)(nil),
@@ -1760,7 +1836,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,6 +68,9 @@ func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials, ou
 			return nil, fmt.Errorf("a repair needs site %q, which is suspended: %s", site.Name, site.Suspension)
 		}
 	}
+	if err := replaceDivergedReplicas(ctx, client, sites, output); err != nil {
+		return nil, err
+	}
 	recovery := NewRecovery(client, output)
 	if recovery.removedSites == 0 {
 		return recovery.GetReport(), nil

@@ -124,15 +124,14 @@ func (audit *audit) compareReplicas(ctx context.Context, shard uint32) {
 		if index != 0 && clock.SleepFor(ctx, recheckDelays[1]) == nil && audit.findDivergence(ctx, site, shard, voters) == index {
 			audit.addFinding(&finding{
 				kind: corrupt, subject: fmt.Sprintf("shard %d at %s", shard, status.Name),
-				detail: fmt.Sprintf("has replicas with different rows at log index %d", index),
+				detail: fmt.Sprintf("has replicas with different rows at log index %d: run \"roamfs fsck --repair\"", index),
 			})
 		}
 	})
 }
 
-// findDivergence returns an applied index at which two voters have different rows, or 0. A voter
-// that does not answer is already counted as under-replication.
-func (audit *audit) findDivergence(ctx context.Context, site, shard uint32, voters []uint32) uint64 {
+// readDigests has nil for a voter that does not answer.
+func (audit *audit) readDigests(ctx context.Context, site, shard uint32, voters []uint32) []*pb.FsckDigest {
 	digests := make([]*pb.FsckDigest, len(voters))
 	var group sync.WaitGroup
 	for index, voter := range voters {
@@ -142,6 +141,13 @@ func (audit *audit) findDivergence(ctx context.Context, site, shard uint32, vote
 		})
 	}
 	group.Wait()
+	return digests
+}
+
+// findDivergence returns an applied index at which two voters have different rows, or 0. A voter
+// that does not answer is already counted as under-replication.
+func (audit *audit) findDivergence(ctx context.Context, site, shard uint32, voters []uint32) uint64 {
+	digests := audit.readDigests(ctx, site, shard, voters)
 	for index, digest := range digests {
 		for _, other := range digests[:index] {
 			if digest.GetAppliedIndex() == other.GetAppliedIndex() && digest.GetHash() != other.GetHash() {

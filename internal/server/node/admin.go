@@ -153,6 +153,8 @@ func (node *Node) serveAdminRequest(ctx context.Context, request *pb.AdminReques
 	case *pb.AdminRequest_ReadAudit:
 		page, err := node.auditLog.ReadPage(kind.ReadAudit)
 		return &pb.AdminResponse{AuditPage: page}, err
+	case *pb.AdminRequest_ReplaceReplica:
+		return node.serveReplacement(ctx, request)
 	case *pb.AdminRequest_DigestShard:
 		return node.digestShard(kind.DigestShard)
 	default:

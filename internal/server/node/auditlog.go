@@ -119,6 +119,8 @@ func (node *Node) recordAdminRequest(conn *transport.Conn, request *pb.AdminRequ
 		}
 	case *pb.AdminRequest_RecoverShard:
 		record.Command, parameters = "recover_shard", kind.RecoverShard
+	case *pb.AdminRequest_ReplaceReplica:
+		record.Command, parameters = "replace_replica", kind.ReplaceReplica
 	case *pb.AdminRequest_AcceptDisks:
 		record.Command = "accept_disks"
 	case *pb.AdminRequest_RecordCommand:

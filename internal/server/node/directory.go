@@ -39,6 +39,8 @@ type diskIdentity struct {
 	// Generation is cluster.Config.Generation. RestoredInode describes the directory that was given it, until a node opens that.
 	Generation    string `json:"generation,omitempty"`
 	RestoredInode string `json:"restored_inode,omitempty"`
+	// WasBelowBaseline is state.Program.WasBelowBaseline.
+	WasBelowBaseline bool `json:"was_below_baseline,omitempty"`
 }
 
 func (identity diskIdentity) String() string {
@@ -96,6 +98,7 @@ func checkIdentity(directory *os.File, expected diskIdentity) error {
 		return createIdentity(directory, expected)
 	}
 	expected.RestoredInode = stored.RestoredInode // Only finishRestore clears it.
+	expected.WasBelowBaseline = stored.WasBelowBaseline
 	expected.FormatVersion = max(expected.FormatVersion, stored.FormatVersion)
 	if err != nil || stored == expected {
 		return err
@@ -127,6 +130,7 @@ func readIdentity(directory *os.File) (stored diskIdentity, err error) {
 	if stored.FormatVersion < format.OldestStored || stored.FormatVersion > format.Latest {
 		return stored, fmt.Errorf("it has format version %d, and this program reads versions %d to %d: install a newer version of roamfs", stored.FormatVersion, format.OldestStored, format.Latest)
 	}
+	stored.WasBelowBaseline = stored.WasBelowBaseline || stored.FormatVersion < format.Baseline
 	return stored, nil
 }
 

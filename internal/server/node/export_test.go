@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/kv"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -47,3 +48,12 @@ func (node *Node) IsDegraded() bool { return node.isDegraded(node.number) }
 
 // CountLedGroups includes the site map group.
 func (node *Node) CountLedGroups() int { return len(node.announcer.listLedGroups()) }
+
+// AddStrayRow makes the node's replica of shard differ from all others, from its next command on.
+func (node *Node) AddStrayRow(shard uint32) {
+	replica := node.replicas[shard].Load()
+	replica.Post(func() { replica.group.GetReader().(kv.Store).Set([]byte{0xff, byte(node.number)}, []byte{1}) })
+}
+
+// IsLeading reports whether the node leads shard.
+func (node *Node) IsLeading(shard uint32) bool { return node.router.getLeadingReplica(shard) != nil }

@@ -31,6 +31,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/relay"
 	"github.com/guhl-pictures/roamfs/internal/protocol/shard"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
@@ -93,6 +94,7 @@ type Node struct {
 	logger       *slog.Logger
 	startedAt    clock.Instant
 	directory    *os.File
+	program      state.Program
 	// diskOwner labels the node's disks.
 	diskOwner        string
 	cacheBudget      shard.CacheBudget
@@ -208,6 +210,11 @@ func (node *Node) openDirectory(config *Config) (err error) {
 		return err
 	}
 	node.closers = append(node.closers, node.directory.Close)
+	stored, err := readIdentity(node.directory)
+	if err != nil {
+		return err
+	}
+	node.program = state.Program{Latest: format.Latest, WasBelowBaseline: stored.WasBelowBaseline}
 	if node.evidence, err = openDiskEvidence(node, config.WitnessPath, identity); err != nil {
 		return err
 	}

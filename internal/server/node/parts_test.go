@@ -55,6 +55,9 @@ func TestDataDirectoryIsUpgradedAndNeverDowngraded(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if stored, _ := readIdentity(directory); !stored.WasBelowBaseline {
+		t.Error("WasBelowBaseline is false after the upgrade")
+	}
 	for _, step := range [][2]format.Version{{format.OldestStored, format.Latest}, {format.Latest + 1, format.Latest + 1}} {
 		if stored, err := raiseDirectoryFormat(directory, step[0]); err != nil || stored != step[1] {
 			t.Errorf("version is %d after a raise to %d (error %v), expected %d", stored, step[0], err, step[1])

@@ -160,7 +160,7 @@ func (replica *shardReplica) submitProposals() {
 // Apply implements multiraft.Application.
 func (replica *shardReplica) Apply(store kv.Store, index uint64, command []byte) any {
 	replica.node.prefetchThrottle.recordOtherWork(clock.Now())
-	result := state.Apply(replica.node.site, replica.number, replica.usage.WrapStore(store), index, command)
+	result := replica.node.program.Apply(replica.node.site, replica.number, replica.usage.WrapStore(store), index, command)
 	replica.leaseEnds.RecordResult(result.(*state.Result), clock.Now())
 	replica.outages.RecordResult(result.(*state.Result), clock.Now())
 	replica.yieldProcessor() // The followers of a node apply their batches at the same heartbeat.

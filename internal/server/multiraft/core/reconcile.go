@@ -28,6 +28,11 @@ func (current *leader) reconcileMembers() {
 		current.moveLeadership(placement)
 		return
 	}
+	current.proposeMembership(next)
+}
+
+func (current *leader) proposeMembership(next *pb.RaftMembership) {
+	local := current.replica
 	current.node.config.Logger.Info("changing members", "group", local.group.number, "members", describeMembers(next))
 	current.appendEntries([]*raftpb.Entry{encodeMembership(next)})
 	local.processOutput()
