@@ -25,7 +25,8 @@ Cursors and catch-ups stay valid. Nothing but segments and a label is on a disk,
 - **The probe compares the label's inode.** On paper the label's content was enough. But an older copy from the same run has the same content, and the lanes would go on writing to the files of the removed disk.
 - **An empty mount point** looks like a new disk, and would fill the system disk. The index remembers how far below a mount point the last disk at each path was ([803](bugs/803-empty-mount-point.md)).
 - **The site cache stays beside the index**, because it has a Pebble database. It is therefore limited by the SSD.
-- Not detected: a snapshot of the metadata alone from the disks' last run. Records that were freed after it count as durable until a read or the scrub reaches them.
+- A snapshot of the metadata alone from a disk's last run is detected by a segment ID that the index has yet to allocate. New segments had otherwise replaced those files
+  (`TestSnapshotOfTheIndexFromTheLastRunCostsNoReplica`). If the disk has no such segment, records that were freed after the snapshot count as durable until a read or the scrub reaches them.
 
 ## Which disk gets a replica
 

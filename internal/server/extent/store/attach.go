@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -162,9 +163,25 @@ func (store *Store) identifyDisk(directory string) (uint32, error) {
 	// LabelInternalDisk has left a label without an incarnation.
 	isFormerInternal := label.Incarnation == 0 && store.getDisk(0) == nil && store.getDiskRows()[0] == nil && store.GetState().LastSegment > 0
 	if isKnown || isFormerInternal {
-		return label.Number, nil
+		if isNewer, err := store.hasUnallocatedSegment(directory, label.Number); !isNewer || err != nil {
+			return label.Number, err
+		}
 	}
 	return store.drawDiskNumber(), nil
+}
+
+// hasUnallocatedSegment reports whether the disk in directory has a segment of its number whose ID the index has yet to allocate.
+// The index is then a snapshot from the disk's last run, and a new segment would replace that file.
+func (store *Store) hasUnallocatedSegment(directory string, number uint32) (bool, error) {
+	names, err := store.config.DiskFileSystem.List(store.getSegmentDirectory(directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	lastSegment := uint64(number)<<diskNumberShift | store.GetState().LastSegment
+	return slices.ContainsFunc(names, func(name string) bool {
+		segment, _ := strconv.ParseUint(name, 10, 64)
+		return getDiskNumber(segment) == number && segment > lastSegment
+	}), err
 }
 
 // drawDiskNumber returns an unused number. With a counter, an index from a backup would give a second disk the number of a later one.

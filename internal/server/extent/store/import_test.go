@@ -42,6 +42,29 @@ func TestImportReportsDamagedDataAndKeepsUnparsedBytes(t *testing.T) {
 	requireError(t, test.readSequence(sequences[2]), ErrNotFound)
 }
 
+func TestSnapshotOfTheIndexFromTheLastRunCostsNoReplica(t *testing.T) {
+	t.Parallel()
+	memory := vfs.NewCrashableMem()
+	test := newFaultyFileSystem(memory).openStore(t)
+	test.putRange(0, 20)
+	requireError(t, test.SyncIndex(), nil)
+	snapshot := memory.CrashClone(vfs.CrashCloneCfg{})
+	test.putRange(20, 120)
+	test.freeSequence(0)
+	test.maintainDisks()
+	test.restartStore(func() error {
+		err := memory.RemoveAll("/index")
+		_, cloneErr := vfs.Clone(snapshot, memory, "/index", "/index")
+		return errors.Join(err, cloneErr)
+	})
+	defer func() { requireError(t, test.Close(), nil) }()
+	test.putRange(120, 140)
+	test.maintainDisks()
+	if lost := test.listLostSequences(0, 140); !slices.Equal(lost, []uint64{0}) {
+		t.Fatalf("the extents %v are not durable, expected only the freed extent 0", lost)
+	}
+}
+
 func TestReplayTakesNoUserDataForARecord(t *testing.T) {
 	t.Parallel()
 	memory := vfs.NewCrashableMem()
