@@ -30,8 +30,8 @@ PATH, ask each site directly, which also works while the sites are cut off from 
 The command fails if it finds damage or cannot reach a site or shard. Fragments in transfer and
 missing replicas are reported, but are not damage: the cluster resolves both by itself.
 
---repair first copies each replica of a shard again whose rows differ from those of the others.
-After "site remove", it also lists what was lost and frees those names. It gives what has
+--repair copies each replica of a shard again whose rows differ from those of the others.
+After "site remove", it first lists what was lost and frees those names. It gives what has
 survived below a lost directory a path again. It prints each path before it changes it, with --json
 to standard error. It may be repeated, and needs all remaining sites.`,
 		Example: `  roamfs fsck /mnt/show

@@ -59,7 +59,9 @@ func (audit *audit) findDivergedVoter(ctx context.Context, site, shard uint32, v
 		if attemptCount == maxComparisonCount || attemptCount > 0 && clock.SleepFor(ctx, comparisonPause) != nil {
 			return 0
 		}
-		digests = audit.readDigests(ctx, site, shard, voters)
+		if digests = audit.readDigests(ctx, site, shard, voters); slices.Contains(digests, nil) {
+			return 0
+		}
 	}
 	counts := map[uint64]int{}
 	for _, digest := range digests {

@@ -68,12 +68,9 @@ func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials, ou
 			return nil, fmt.Errorf("a repair needs site %q, which is suspended: %s", site.Name, site.Suspension)
 		}
 	}
-	if err := replaceDivergedReplicas(ctx, client, sites, output); err != nil {
-		return nil, err
-	}
 	recovery := NewRecovery(client, output)
 	if recovery.removedSites == 0 {
-		return recovery.GetReport(), nil
+		return recovery.GetReport(), replaceDivergedReplicas(ctx, client, sites, output)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -83,6 +80,9 @@ func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials, ou
 	err := recovery.DetachSites(ctx)
 	if err == nil {
 		err = recovery.RepairNames(ctx, owner)
+	}
+	if err == nil {
+		err = replaceDivergedReplicas(ctx, client, sites, output)
 	}
 	return recovery.GetReport(), err
 }
