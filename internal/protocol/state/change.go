@@ -124,7 +124,9 @@ func (edit *change) applyOperations(operations []*pb.Operation) error {
 		if getInheritance(inode.Inode) != inherited && edit.state.IsFormatActive(format.Version5) {
 			inode.InheritanceVersion++
 		}
-		edit.recordExposure(inode.Inode, permissions, operation)
+		if !edit.precedesBaseline() {
+			edit.recordExposure(inode.Inode, permissions, operation)
+		}
 		if inode.DataVersion != dataVersion && inode.Id != edit.created {
 			clearSquashedPrivileges(edit.origin.GetCredentials(), inode.Inode)
 		}

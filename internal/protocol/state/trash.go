@@ -47,7 +47,7 @@ func (edit *change) copyToTrash(inode *pb.Inode, operation *pb.Operation) {
 // recordExposure follows operation on inode, which had the permissions before. An entry has no record of the directories above its own, so
 // their present permissions and parents decide who may read it. That is valid only for the entries after their Inode.exposure_time_ns.
 func (edit *change) recordExposure(inode *pb.Inode, before permission.Attributes, operation *pb.Operation) {
-	if !fragment.IsDirectory(inode.Id) || inode.Id == edit.created || edit.precedesBaseline() {
+	if !fragment.IsDirectory(inode.Id) || inode.Id == edit.created {
 		return
 	}
 	change := operation.GetChangeLink()
