@@ -29,8 +29,8 @@ var nextFormatEdits = []struct{ path, oldText, newText string }{
 	// A mount's message starts with a null byte, which is no valid tag.
 	{"mount/session/format.go", "payload := encodeMessage(message)",
 		"payload := encodeMessage(message); if connection.IsFormatActive(format.Latest) { payload = append([]byte{0}, payload...) }"},
-	{"server/node/envelope.go", "if len(payload) > maxMountMessageBytes {",
-		"if len(payload) > 0 && payload[0] == 0 { payload = payload[1:] }; if len(payload) > maxMountMessageBytes {"},
+	{"server/node/envelope.go", "if len(payload) > fragment.MaxMountMessageBytes {",
+		"if len(payload) > 0 && payload[0] == 0 { payload = payload[1:] }; if len(payload) > fragment.MaxMountMessageBytes {"},
 }
 
 func buildNextProgram(t *testing.T) operator.Program {
