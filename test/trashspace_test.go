@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -137,20 +136,19 @@ func checkRebuildWithFullTrash(t *testing.T, copiesVersions bool) {
 	for range nodeCount * capacityMiB << 20 / 3 / fileLength {
 		harness.RequireNoError(t, saveVersion())
 	}
-	var isDone atomic.Bool
 	var saver errgroup.Group
-	saver.Go(func() (err error) {
-		for ; err == nil && !isDone.Load(); time.Sleep(200 * time.Millisecond) {
+	saver.Go(func() (err error) { // The saves end, because each of their discards could let another copy start.
+		for count := 0; err == nil && count < 25; count++ {
+			time.Sleep(200 * time.Millisecond)
 			err = saveVersion()
 		}
 		return err
 	})
-	defer isDone.Store(true)
+	defer saver.Wait() //nolint:errcheck // The test has failed by then, or has checked it.
 	cluster.RunSimCommand("node", "kill", sim.FormatProcessID("vancouver", nodeCount))
 	waitForSiteStatus(t, cluster, "vancouver", "the node is replaced", func(site admin.SiteStatus) bool {
 		return len(site.UnderReplicatedShards) == 0 && site.Nodes[nodeCount-1].ReplicaCount == 0
 	})
-	isDone.Store(true)
 	harness.RequireNoError(t, errors.Join(saver.Wait(), harness.CheckContent(path, generateContent(version, fileLength))))
 	if len(listTrash(t, cluster.GetPath("vancouver-1"))) == 0 {
 		t.Error("the trash is empty, expected the latest versions")

@@ -4,8 +4,10 @@
 
 **Cause.** Entries were ordered by the wall time of their nodes, and `--since` used that of the mount.
 
-**Fix.** An entry's time follows its file's change time, if that is less than 30 s ahead. Within a shard, the entries of a name keep the order of their numbers. `--since` counts from the time of the mount's site. Two sites whose clocks differ by more can still misorder a name that moves between them.
+**Fix.** An entry records the version of its directory. The mount orders a name's entries by that, by their file's data version and by their numbers in a shard, and raises their times to match.
+`--since` counts from the time of the mount's site. A first version let an entry's time follow its file's change time, which covers only 30 s. Ordering by versions alone
+took a truncated file that was renamed away for the newest, so clocks still decide where no version does.
 
-**Tests.** `TestTimesOfANameFollowTheNumbersOfItsEntries`.
+**Tests.** `TestTimesOfANameFollowTheNumbersOfItsEntries`, `TestEntriesOfTwoSitesFollowTheVersionsOfTheirDirectory`.
 
-**Cost.** None.
+**Cost.** One more read of the directory for each removal and rename.

@@ -136,21 +136,6 @@ func (index *trashIndex) listEntries(ctx context.Context, directories []uint64, 
 	return entries, err
 }
 
-// correctEntryTimes gives no entry an earlier time than the previous one of its name in its shard, whose clock may have been set back.
-func correctEntryTimes(entries []*pb.TrashEntry) {
-	type series struct {
-		trashShard
-		Name
-	}
-	slices.SortFunc(entries, func(a, b *pb.TrashEntry) int { return cmp.Compare(a.Key.Number, b.Key.Number) })
-	latestTimes := map[series]int64{}
-	for _, entry := range entries {
-		key := series{trashShard{entry.Key.Site, fragment.GetShard(entry.Inode.Id)}, Name{entry.Link.Directory, string(entry.Link.Name)}}
-		entry.TimeNs = max(entry.TimeNs, latestTimes[key])
-		latestTimes[key] = entry.TimeNs
-	}
-}
-
 func compareTrashEntries(a, b *pb.TrashEntry) int {
 	return cmp.Or(cmp.Compare(a.TimeNs, b.TimeNs), cmp.Compare(a.Key.Number, b.Key.Number), bytes.Compare(a.Link.Name, b.Link.Name))
 }

@@ -87,9 +87,7 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 		getExempt: func(id uint64) *lease.Session { return server.grantor.getKeptSession(request, id) },
 	}
 	run.origin.SharesTrashContent = run.origin.TrashRetentionNs != 0
-	if mutation.GetRemove() != nil {
-		operations[0].GetSetEntry().IsRemoval = run.origin.TrashRetentionNs != 0 && server.IsFormatActive(format.Version5)
-	}
+	server.addTrashFields(run, request.Fragment, mutation)
 	if create := mutation.GetCreate(); create.GetFile() != 0 {
 		run.timeNs = create.TimeNs
 	} else if create != nil { // The write lease of a buffered create keeps other mounts from changing its directory.

@@ -53,6 +53,17 @@ func (term *termContext) getTrashRetentionNs() int64 {
 	return int64(term.config.GetTrashRetention())
 }
 
+// addTrashFields gives run, which changes directory, what format 5 records of a removal or replacement.
+func (term *termContext) addTrashFields(run *execution, directory uint64, mutation *pb.Mutation) {
+	isRemoval := mutation.GetRemove() != nil
+	if run.origin.TrashRetentionNs == 0 || !isRemoval && mutation.GetRename() == nil || !term.IsFormatActive(format.Version5) {
+		return
+	}
+	if run.origin.DirectoryVersion = term.view.GetHeader(directory).GetDataVersion() + 1; isRemoval {
+		run.operations[0].GetSetEntry().IsRemoval = true
+	}
+}
+
 func (trash *trashManager) serveTrashRequest(message *pb.Message, request *pb.TrashRequest) *pb.Reply {
 	switch request.GetKind().(type) {
 	case *pb.TrashRequest_ListDirectories, *pb.TrashRequest_ListEntries, *pb.TrashRequest_ReadContent, nil:

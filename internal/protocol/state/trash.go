@@ -114,6 +114,11 @@ func (edit *change) newTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 		// The change that gave inode this state has made the previous entry of its name, perhaps by a clock that is ahead.
 		entry.TimeNs, entry.Inode.RemovalRun = edit.getChangeTime(inode), inode.RemovalRun.CloneVT()
 		keepOnlyAccessACL(entry.Directory)
+		if directory := state.GetHeader(link.Directory); directory != nil {
+			entry.DirectoryVersion = directory.DataVersion + 1
+		} else {
+			entry.DirectoryVersion = edit.origin.DirectoryVersion
+		}
 	}
 	entry.ExpiryTimeNs = entry.TimeNs + edit.origin.TrashRetentionNs
 	return entry

@@ -4806,8 +4806,10 @@ type Origin struct {
 	// shares_trash_content lets that entry use the inline content of its file without a copy. Commands in older logs lack it, and
 	// all replicas must store the same rows for them.
 	SharesTrashContent bool `protobuf:"varint,330,opt,name=shares_trash_content,json=sharesTrashContent,proto3" json:"shares_trash_content,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// directory_version becomes TrashEntry.directory_version. It needs format 5.
+	DirectoryVersion uint64 `protobuf:"varint,460,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Origin) Reset() {
@@ -4894,6 +4896,13 @@ func (x *Origin) GetSharesTrashContent() bool {
 		return x.SharesTrashContent
 	}
 	return false
+}
+
+func (x *Origin) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 // Prepare validates operations, which are all on one fragment, and stores them as an intent.
@@ -6144,7 +6153,7 @@ const file_message_proto_rawDesc = "" +
 	"\vExtentClaim\x12&\n" +
 	"\x06extent\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x04R\x05fence\"\xae\x02\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\"\xdc\x02\n" +
 	"\x06Origin\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -6153,7 +6162,8 @@ const file_message_proto_rawDesc = "" +
 	"\vcredentials\x18\x05 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12/\n" +
 	"\tabandoned\x18\x06 \x01(\v2\x11.roamfs.AbandonedR\tabandoned\x12-\n" +
 	"\x12trash_retention_ns\x18\xfa\x01 \x01(\x03R\x10trashRetentionNs\x121\n" +
-	"\x14shares_trash_content\x18\xca\x02 \x01(\bR\x12sharesTrashContent\"\xdf\x01\n" +
+	"\x14shares_trash_content\x18\xca\x02 \x01(\bR\x12sharesTrashContent\x12,\n" +
+	"\x11directory_version\x18\xcc\x03 \x01(\x04R\x10directoryVersion\"\xdf\x01\n" +
 	"\aPrepare\x127\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x12&\n" +
 	"\x06origin\x18\x02 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +

@@ -1653,6 +1653,7 @@ func (m *Origin) CloneVT() *Origin {
 	r.Abandoned = m.Abandoned.CloneVT()
 	r.TrashRetentionNs = m.TrashRetentionNs
 	r.SharesTrashContent = m.SharesTrashContent
+	r.DirectoryVersion = m.DirectoryVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -6850,6 +6851,13 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryVersion))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.SharesTrashContent {
 		i--
 		if m.SharesTrashContent {
@@ -9729,6 +9737,9 @@ func (m *Origin) SizeVT() (n int) {
 	}
 	if m.SharesTrashContent {
 		n += 3
+	}
+	if m.DirectoryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20615,6 +20626,25 @@ func (m *Origin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SharesTrashContent = bool(v != 0)
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryVersion", wireType)
+			}
+			m.DirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32865,6 +32895,25 @@ func (m *Origin) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SharesTrashContent = bool(v != 0)
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryVersion", wireType)
+			}
+			m.DirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

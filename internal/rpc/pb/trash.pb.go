@@ -164,9 +164,12 @@ type TrashEntry struct {
 	LinkedContent *LinkedContentKey `protobuf:"bytes,463,opt,name=linked_content,json=linkedContent,proto3" json:"linked_content,omitempty"`
 	// foreign_bytes is indexed by site. It is extent_bytes without shared_bytes for each of foreign_sites, and at least 1
 	// so that the site learns of the entry.
-	ForeignBytes  []uint64 `protobuf:"varint,464,rep,packed,name=foreign_bytes,json=foreignBytes,proto3" json:"foreign_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ForeignBytes []uint64 `protobuf:"varint,464,rep,packed,name=foreign_bytes,json=foreignBytes,proto3" json:"foreign_bytes,omitempty"`
+	// directory_version exceeds the Inode.data_version that link.directory had before the change by 1. It is 0 for a truncation in a shard that does not own that.
+	// It orders the entries of a name without a clock.
+	DirectoryVersion uint64 `protobuf:"varint,465,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TrashEntry) Reset() {
@@ -323,6 +326,13 @@ func (x *TrashEntry) GetForeignBytes() []uint64 {
 		return x.ForeignBytes
 	}
 	return nil
+}
+
+func (x *TrashEntry) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 // LinkedContentKey identifies the bytes of the file of an entry.
@@ -1372,7 +1382,7 @@ var File_trash_proto protoreflect.FileDescriptor
 
 const file_trash_proto_rawDesc = "" +
 	"\n" +
-	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xa8\x05\n" +
+	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xd6\x05\n" +
 	"\n" +
 	"TrashEntry\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.roamfs.TrashKeyR\x03key\x12&\n" +
@@ -1394,7 +1404,8 @@ const file_trash_proto_rawDesc = "" +
 	"\x11tracks_references\x18\xcd\x03 \x01(\bR\x10tracksReferences\x12\"\n" +
 	"\fis_discarded\x18\xce\x03 \x01(\bR\visDiscarded\x12@\n" +
 	"\x0elinked_content\x18\xcf\x03 \x01(\v2\x18.roamfs.LinkedContentKeyR\rlinkedContent\x12$\n" +
-	"\rforeign_bytes\x18\xd0\x03 \x03(\x04R\fforeignBytes\"K\n" +
+	"\rforeign_bytes\x18\xd0\x03 \x03(\x04R\fforeignBytes\x12,\n" +
+	"\x11directory_version\x18\xd1\x03 \x01(\x04R\x10directoryVersion\"K\n" +
 	"\x10LinkedContentKey\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fdata_version\x18\x02 \x01(\x04R\vdataVersion\"k\n" +
