@@ -91,7 +91,7 @@ check_mutant pin-revocation RandomRuns 'stale pin' \
   protocol/state/conflict.go '(changesPermissions || operation.GetChangeLink() != nil)' 'changesPermissions'
 
 check_mutant pin-revocation-for-acl RandomRuns 'stale pin' \
-  protocol/state/conflict.go 'return isACLChange(operation) || attributes' 'return attributes'
+  protocol/state/conflict.go 'return isACLChange(operation) || operation.GetSetGuard()' 'return operation.GetSetGuard()'
 
 check_mutant pin-lease-recall PinLeaseEnds 'stale or wrong read' \
   protocol/shard/pins.go 'defer pins.grantor.endPinLeases(revoke.Directory)()' ''
