@@ -103,6 +103,11 @@ func TestUntraceableJournalIsRefusedWhileAFormerMountIsInUse(t *testing.T) {
 	harness.WaitUntil(t, "the new mount answers", func() error { return os.WriteFile(fixture.getPath("scene"), nil, 0o644) })
 	createJournal := func() error { return os.WriteFile(fixture.getPath("shots.db-journal"), nil, 0o644) }
 	expectErrno(t, "the creation of a journal", createJournal(), syscall.EIO)
+	harness.RequireNoError(t, os.WriteFile(fixture.getPath("art-journal"), nil, 0o644))
+	readLock := unix.Flock_t{Type: unix.F_RDLCK, Start: 0x40000002, Len: 510} // This is SQLite's range for readers.
+	harness.RequireNoError(t, unix.FcntlFlock(openTestFile(t, fixture.getPath("shots.db"), os.O_RDONLY).Fd(), unix.F_SETLK, &readLock))
+	expectErrno(t, "the creation of a journal beside a reader", createJournal(), syscall.EIO)
+	expectOutput(t, exec.Command("sqlite3", fixture.getPath("other.db"), "create table shots(name); insert into shots values('saved'); select * from shots"), true, "saved")
 	_ = database.Close() // Its mount is dead.
 	harness.WaitUntil(t, "a journal needs no lock", createJournal)
 }

@@ -60,3 +60,6 @@ Three refusals were added: of `refs/stash` in `git stash`, of an entry of `refs`
 **What remains.** Samba and other implementations of Git. A Git that has inherited an ignored `SIGTERM` and has since installed its handler survives, because that handler restores the inherited action.
 
 **Tests.** `TestGitIsTerminatedAtMisleadingRefusal`, `TestUntraceableCallersWaitForAHealByDefault`, and `guards/git_commit_searches_partial_refs`, which now passes. No script runs a real Git with a linked `objects` or an enclosing repository on the local disk.
+
+**A regression**, found by the independent tester of this change (a model). The kernel discards `SIGTERM` for the first process of a PID namespace, which no signal mask shows, so `docker run IMAGE git clean` deleted files again.
+Such a process now gets `SIGKILL` (`TestGitIsKilledAsTheFirstProcessOfAContainer`, `finds/clients/git_as_container_init_survives_termination`).

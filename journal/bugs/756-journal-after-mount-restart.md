@@ -37,3 +37,6 @@ to write or remove its journal. The inode number of that directory tells it from
 **What remains.** The record is in memory, and only for the mount that was replaced: a second restart, a takeover and `umount -l` lose it. A file in `/run` would cover those, except in a container that restarts. It was not built.
 
 **Tests.** `TestUntraceableJournalIsRefusedWhileAFormerMountIsInUse`, and the script with `--untraceable`, which now passes.
+
+The independent tester of this change (a model) found two faults. Another untraceable connection's shared lock counted as the caller's, so a rollback journal now needs a writer's lock; that of a concurrent writer still passes.
+And any name that ends in `-journal` was refused, so the check now ends if no database of that name exists. The scripts are `finds/clients/sqlite_journal_passes_by_other_connections_lock` and `finds/clients/untraceable_journal_name_fails_after_restart`.

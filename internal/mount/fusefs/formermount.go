@@ -14,6 +14,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // An SQLite connection can outlive its mount, with which its lock has ended. It reaches its journal by path, and so through the next
@@ -37,8 +38,13 @@ func (fs *fileSystem) checkFormerMount(request request) error {
 		names = append(names, request.getKernelName(name.Name))
 	}
 	for _, name := range names {
+		// All untraceable callers share their locks, so that of another one's read must not count for a rollback journal.
+		needsUpgrade := request.Pid == 0 && strings.HasSuffix(name.Name, "-journal")
+		isProtecting := func(lock *sharedLock) bool {
+			return request.holdsLock(lock) && (!needsUpgrade || fs.journals.mayWrite(lock))
+		}
 		if (getDatabaseName(name.Name) != "" || superJournalPattern.MatchString(name.Name)) &&
-			!slices.ContainsFunc(fs.listProtectingLocks(name), request.holdsLock) && fs.hasFormerConnection(procfs.Thread(request.Pid), name) {
+			!slices.ContainsFunc(fs.listProtectingLocks(name), isProtecting) && fs.hasFormerConnection(procfs.Thread(request.Pid), name) {
 			return errFormerMount
 		}
 	}
@@ -49,7 +55,7 @@ func (fs *fileSystem) checkFormerMount(request request) error {
 // system. For a super-journal, each database with an open journal counts. It sends no request to that mount, which may be paused.
 func (fs *fileSystem) hasFormerConnection(thread procfs.Thread, journal kernelcache.Name) bool {
 	if thread == 0 { // Its descriptors are unknown.
-		return fs.device.IsFormerMountInUse()
+		return fs.device.IsFormerMountInUse() && !fs.lacksDatabase(journal)
 	}
 	names := map[uint32]string{}
 	for descriptor, path := range thread.IterateDescriptors {
@@ -73,6 +79,36 @@ func (fs *fileSystem) hasFormerConnection(thread procfs.Thread, journal kernelca
 		}
 	}
 	return false
+}
+
+// recordReservation takes each granted fcntl lock or unlock. A writer locks the byte before the shared range until it has committed.
+func (checks *journalChecks) recordReservation(file uint64, lock *pb.Lock) {
+	const reservedByte = sqliteSharedStart - 1
+	if lock.IsFlock || lock.Start > reservedByte || lock.End < reservedByte {
+		return
+	}
+	checks.mutex.RLock()
+	defer checks.mutex.RUnlock()
+	if held := checks.locks[file][lock.Owner]; held != nil {
+		held.isReserved.Store(lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE)
+	}
+}
+
+// mayWrite reports whether the owner of lock may write or roll back a journal.
+func (checks *journalChecks) mayWrite(lock *sharedLock) bool {
+	checks.mutex.RLock()
+	defer checks.mutex.RUnlock()
+	return lock.isReserved.Load() || lock.upgradeNumber != 0
+}
+
+// lacksDatabase reports whether journal is proved to belong to no file.
+func (fs *fileSystem) lacksDatabase(journal kernelcache.Name) bool {
+	name := getDatabaseName(journal.Name)
+	if name == "" {
+		return false
+	}
+	entry, err := fs.backend.Lookup(uninterruptible, fs.cache.GetFragmentID(journal.DirectoryNodeID), name)
+	return err == nil && entry.Attributes.ID == 0
 }
 
 // isDatabaseOf reports whether the inode number and the name of an open file are those of a file in this file system, to which

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -41,6 +42,15 @@ func TestGitIsTerminatedAtMisleadingRefusal(t *testing.T) {
 		if actual := mount.runAsProgram(t, test.program, ": <HEAD; : *; "+test.script); actual != test.expected {
 			t.Errorf("%s has ended %q with %q, expected %q", test.program, test.script, actual, test.expected)
 		}
+	}
+}
+
+func TestGitIsKilledAsTheFirstProcessOfAContainer(t *testing.T) {
+	mount := startMountForOtherUser(t) // Only root can create a PID namespace.
+	command := exec.Command(copyExecutable(t, "bash", "git-clean"), "-c", refusedCommand+"; exit 0")
+	command.Dir, command.SysProcAttr = mount.root, &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID}
+	if err := command.Run(); command.ProcessState.String() != "signal: killed" {
+		t.Errorf("the process has ended with %v, expected SIGKILL", err)
 	}
 }
 

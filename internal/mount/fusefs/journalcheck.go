@@ -57,6 +57,8 @@ type sharedLock struct {
 	isJournalKnown atomic.Bool
 	// recoveringThread is the one whose stat of the journal was refused under the exclusive lock, until endRecoveryRefusal, or nil.
 	recoveringThread atomic.Pointer[uint32]
+	// isReserved states that its owner also has the lock of a writer.
+	isReserved atomic.Bool
 	// upgradeNumber is the event of the latest upgrade to an exclusive lock, or 0. It requires journalChecks.mutex.
 	upgradeNumber uint64
 	// isUnlocked states that the record only protects the journals. It requires journalChecks.mutex.
@@ -152,6 +154,9 @@ func (request request) getLockSource(handle Handle) lockSource {
 // recordLockResult takes each request to set or release a lock, with its result.
 func (fs *fileSystem) recordLockResult(source lockSource, lock *pb.Lock, err error) {
 	hasSharedRange := lock.Start == sqliteSharedStart && lock.End == sqliteSharedEnd
+	if err == nil {
+		fs.journals.recordReservation(source.file, lock)
+	}
 	switch {
 	case fragment.IsSealed(source.file), lock.IsFlock || lock.Start > sqliteSharedStart || lock.End < sqliteSharedEnd:
 	case lock.Type == pb.LockType_LOCK_TYPE_UNLOCK && hasSharedRange:

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -147,7 +148,7 @@ func (status Status) hasFatalSignal() bool {
 	return (status.parseSignals("SigPnd")|status.parseSignals("ShdPnd"))&fatalSignals != 0
 }
 
-// Terminate sends thread SIGTERM, whose handler can remove lock files, or SIGKILL if it blocks or ignores that. The thread must be
+// Terminate sends thread SIGTERM, whose handler can remove lock files, or SIGKILL if it blocks or ignores that, as the first process of a PID namespace does. The thread must be
 // waiting for a reply, since its ID could otherwise be reused.
 func (thread Thread) Terminate() error {
 	status, signal := thread.ReadStatus(), syscall.SIGTERM
@@ -155,7 +156,8 @@ func (thread Thread) Terminate() error {
 	if len(processes) != 1 {
 		return syscall.ESRCH
 	}
-	if (status.parseSignals("SigBlk")|status.parseSignals("SigIgn"))&(1<<(signal-1)) != 0 {
+	isInit := slices.Contains(status.ParseNumbers("NStgid"), 1)
+	if isInit || (status.parseSignals("SigBlk")|status.parseSignals("SigIgn"))&(1<<(signal-1)) != 0 {
 		signal = syscall.SIGKILL
 	}
 	return os.NewSyscallError("tgkill", syscall.Tgkill(int(processes[0]), int(thread), signal))
