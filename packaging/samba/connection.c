@@ -1,13 +1,17 @@
 /*
- * Restarts of the mount. smbd keeps its working directory, so a session would stay in the former mount, or in the
- * local directory below it. Clients reconnect after a disconnection.
+ * The root of a share. smbd keeps its working directory, so a session would stay in a directory that has been replaced,
+ * in a former mount, or in the local directory below it. Clients reconnect after a disconnection.
  *
  * SPDX-License-Identifier: GPL-3.0-or-later
  */
 #include "vfs_roamfs.h"
+#include "smbd/globals.h"
 
 #include <linux/magic.h>
 #include <sys/vfs.h>
+
+/* is_in_subdirectory is true after a chdir to another path than that of the share. smbd updates LastDir only after further calls. */
+static bool is_in_subdirectory;
 
 /* get_device sends no request to the mount of the directory descriptor. It returns 0 after an error. */
 static dev_t get_device(int descriptor)
@@ -68,11 +72,42 @@ void check_working_directory(void)
 }
 
 /* check_share_root follows a chdir to the path of the share. */
-void check_share_root(vfs_handle_struct *handle)
+static void check_share_root(vfs_handle_struct *handle)
 {
 	dev_t expected = (uintptr_t)handle->data, actual = get_device(AT_FDCWD);
 
 	if (expected != 0 && actual != 0 && actual != expected) {
 		end_connection();
 	}
+}
+
+/* refresh_share_root precedes a lookup of path from the working directory. It enters the share again, and sets errno if that fails. */
+bool refresh_share_root(vfs_handle_struct *handle, const char *path)
+{
+	const char *root = handle->conn->connectpath;
+
+	if (path[0] == '/' || is_in_subdirectory || LastDir == NULL || strcmp(LastDir, root) != 0) {
+		return true;
+	}
+	if (chdir(root) != 0) {
+		check_working_directory();
+		return false;
+	}
+	check_share_root(handle);
+	return true;
+}
+
+int roamfs_chdir(vfs_handle_struct *handle, const struct smb_filename *name)
+{
+	int result = refresh_share_root(handle, name->base_name) ? SMB_VFS_NEXT_CHDIR(handle, name) : -1;
+
+	check_connection(result != 0);
+	if (result == 0) {
+		is_in_subdirectory = strcmp(name->base_name, handle->conn->connectpath) != 0;
+		if (!is_in_subdirectory) {
+			check_share_root(handle);
+		}
+	}
+	check_listing(result != 0, name->base_name);
+	return result;
 }

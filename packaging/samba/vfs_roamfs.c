@@ -85,7 +85,9 @@ static int roamfs_openat(vfs_handle_struct *handle, const files_struct *dirfsp, 
 		fsp->fsp_flags.have_proc_fds = fsp->conn->have_proc_fds;
 		return descriptor;
 	}
-	descriptor = SMB_VFS_NEXT_OPENAT(handle, dirfsp, name, fsp, how);
+	if (dirfsp != handle->conn->cwd_fsp || refresh_share_root(handle, name->base_name)) {
+		descriptor = SMB_VFS_NEXT_OPENAT(handle, dirfsp, name, fsp, how);
+	}
 	check_connection(descriptor < 0);
 	check_listing(descriptor < 0, name->base_name);
 	check_parent_lookup(descriptor < 0, flags, name->base_name);
@@ -117,7 +119,7 @@ void keep_valid(SMB_STRUCT_STAT *attributes)
 
 static int roamfs_stat(vfs_handle_struct *handle, struct smb_filename *name)
 {
-	int result = SMB_VFS_NEXT_STAT(handle, name);
+	int result = refresh_share_root(handle, name->base_name) ? SMB_VFS_NEXT_STAT(handle, name) : -1;
 
 	check_connection(result != 0);
 	check_listing(result != 0, name->base_name);
@@ -132,6 +134,11 @@ static int roamfs_stat(vfs_handle_struct *handle, struct smb_filename *name)
 		SET_STAT_INVALID(name->st); /* roamfs_renameat relies on this. */
 	}
 	return result;
+}
+
+static int roamfs_lstat(vfs_handle_struct *handle, struct smb_filename *name)
+{
+	return refresh_share_root(handle, name->base_name) ? SMB_VFS_NEXT_LSTAT(handle, name) : -1;
 }
 
 /* update_write_time corrects smbd's record of an open file, from which it answers queries after its fstat. */
@@ -191,18 +198,6 @@ static int roamfs_fstat(vfs_handle_struct *handle, files_struct *fsp, SMB_STRUCT
 	return result;
 }
 
-static int roamfs_chdir(vfs_handle_struct *handle, const struct smb_filename *name)
-{
-	int result = SMB_VFS_NEXT_CHDIR(handle, name);
-
-	check_connection(result != 0);
-	if (result == 0 && strcmp(name->base_name, handle->conn->connectpath) == 0) {
-		check_share_root(handle);
-	}
-	check_listing(result != 0, name->base_name);
-	return result;
-}
-
 static int roamfs_readlinkat(vfs_handle_struct *handle, const files_struct *dirfsp, const struct smb_filename *name, char *target, size_t size)
 {
 	int result = SMB_VFS_NEXT_READLINKAT(handle, dirfsp, name, target, size);
@@ -213,7 +208,7 @@ static int roamfs_readlinkat(vfs_handle_struct *handle, const files_struct *dirf
 
 static struct smb_filename *roamfs_realpath(vfs_handle_struct *handle, TALLOC_CTX *context, const struct smb_filename *name)
 {
-	struct smb_filename *result = SMB_VFS_NEXT_REALPATH(handle, context, name);
+	struct smb_filename *result = refresh_share_root(handle, name->base_name) ? SMB_VFS_NEXT_REALPATH(handle, context, name) : NULL;
 
 	if (result == NULL && (errno == ENOENT || errno == ENOTCONN)) {
 		check_working_directory();
@@ -422,6 +417,7 @@ static struct vfs_fn_pointers roamfs_functions = {
 	.closedir_fn = roamfs_closedir,
 	.openat_fn = roamfs_openat,
 	.stat_fn = roamfs_stat,
+	.lstat_fn = roamfs_lstat,
 	.fstat_fn = roamfs_fstat,
 	.chdir_fn = roamfs_chdir,
 	.readlinkat_fn = roamfs_readlinkat,

@@ -41,7 +41,8 @@ void keep_valid(SMB_STRUCT_STAT *attributes);
 int roamfs_connect(vfs_handle_struct *handle, const char *service, const char *user);
 void check_connection(bool has_failed);
 void check_working_directory(void);
-void check_share_root(vfs_handle_struct *handle);
+int roamfs_chdir(vfs_handle_struct *handle, const struct smb_filename *name);
+bool refresh_share_root(vfs_handle_struct *handle, const char *path);
 
 /* listing.c */
 void check_listing(bool has_failed, const char *path);
