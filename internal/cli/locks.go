@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/control"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 )
@@ -86,7 +87,9 @@ func listHeldLocks(listing control.LockListing) []*heldLock {
 			if lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE {
 				held.Type = "exclusive"
 			}
-			if !lock.IsFlock {
+			if state.IsShareModeLock(lock) {
+				held.Kind = "share_mode"
+			} else if !lock.IsFlock {
 				if held.Kind, held.Start = "fcntl", &lock.Start; lock.End < math.MaxInt64 {
 					held.End = &lock.End
 				}

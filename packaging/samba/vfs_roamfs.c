@@ -26,6 +26,7 @@ struct handle_state *get_handle_state(vfs_handle_struct *handle, files_struct *f
 	if (state == NULL) {
 		state = VFS_ADD_FSP_EXTENSION(handle, fsp, struct handle_state, NULL);
 		SMB_ASSERT(state != NULL);
+		state->share_mode_descriptor = -1;
 	}
 	return state;
 }
@@ -66,6 +67,10 @@ static int roamfs_close(vfs_handle_struct *handle, files_struct *fsp)
 	struct handle_state *state = VFS_FETCH_FSP_EXTENSION(handle, fsp);
 	int result = SMB_VFS_NEXT_CLOSE(handle, fsp);
 
+	if (state != NULL && state->share_mode_descriptor >= 0) {
+		close_descriptor(state->share_mode_descriptor);
+		state->share_mode_descriptor = -1;
+	}
 	if (state == NULL || state->close_error == 0) {
 		return result;
 	}
@@ -264,21 +269,29 @@ static unsigned long get_deleted_inode(const struct smb_filename *name)
 	return name->fsp->file_id.inode;
 }
 
+/* open_for_ioctl is a read-only openat. A user may change a directory, or delete a file, without the right to read it. */
+int open_for_ioctl(int directory, const char *path, int flags)
+{
+	int descriptor = openat(directory, path, O_RDONLY | flags), error = errno;
+
+	if (descriptor < 0 && error == EACCES) {
+		become_root();
+		descriptor = openat(directory, path, O_RDONLY | flags);
+		error = errno;
+		unbecome_root();
+	}
+	errno = error;
+	return descriptor;
+}
+
 /*
  * require_child has the rename or removal of a name in directory fail unless it still names inode.
  * It returns a descriptor for end_requirement, or -1.
  */
 static int require_child(files_struct *directory, unsigned long inode)
 {
-	int descriptor = openat(fsp_get_pathref_fd(directory), ".", O_RDONLY | O_DIRECTORY), error = errno;
+	int descriptor = open_for_ioctl(fsp_get_pathref_fd(directory), ".", O_DIRECTORY);
 
-	if (descriptor < 0 && error == EACCES) { /* A user may change a directory without the right to list it. */
-		become_root();
-		descriptor = openat(fsp_get_pathref_fd(directory), ".", O_RDONLY | O_DIRECTORY);
-		error = errno;
-		unbecome_root();
-	}
-	errno = error;
 	if (descriptor >= 0 && ioctl(descriptor, ROAMFS_REQUIRE_CHILD, inode) != 0) {
 		end_requirement(descriptor);
 		return -1;
@@ -314,7 +327,7 @@ static int roamfs_unlinkat(vfs_handle_struct *handle, files_struct *directory, c
 }
 
 /* get_descriptor_path sets path to a name of the file of fsp that no rename changes. If fsp has no descriptor, it sets errno. */
-static bool get_descriptor_path(const files_struct *fsp, char path[PATH_MAX])
+bool get_descriptor_path(const files_struct *fsp, char path[PATH_MAX])
 {
 	if (fsp == NULL || fsp_get_pathref_fd(fsp) < 0 || sys_proc_fd_path(fsp_get_pathref_fd(fsp), path, PATH_MAX) == NULL) {
 		errno = ENOENT;
@@ -338,6 +351,10 @@ static int roamfs_linkat(vfs_handle_struct *handle, files_struct *source_directo
 /* roamfs_ftruncate reports each failure. smbd would write a zero at length - 1 instead, where another site can have written by then. */
 static int roamfs_ftruncate(vfs_handle_struct *handle, files_struct *fsp, off_t length)
 {
+	if (!acquire_share_mode(handle, fsp)) {
+		errno = EACCES; /* end_open reports the cause. */
+		return -1;
+	}
 	if (ftruncate(fsp_get_io_fd(fsp), length) != 0) {
 		return -1;
 	}
@@ -382,6 +399,7 @@ static NTSTATUS roamfs_create_file(vfs_handle_struct *handle, struct smb_request
 				   struct smb2_create_blobs *output_blobs)
 {
 	bool requests_deletion = (access & (SEC_STD_DELETE | SEC_GENERIC_ALL)) || (options & FILE_DELETE_ON_CLOSE);
+	struct pending_open pending;
 	NTSTATUS status;
 
 	if (requests_deletion && is_opened_by_link(handle, name->fsp)) {
@@ -391,6 +409,7 @@ static NTSTATUS roamfs_create_file(vfs_handle_struct *handle, struct smb_request
 	if (name->fsp != NULL && name->fsp->fsp_flags.is_fsa && access == SEC_FILE_WRITE_DATA) {
 		return NT_STATUS_ACCESS_DENIED;
 	}
+	begin_open(&pending, sharing);
 	status = SMB_VFS_NEXT_CREATE_FILE(handle, request, directory, name, access, sharing, disposition, options, attributes, oplock, lease,
 					  allocation_size, private_flags, security, extended_attributes, result, action, input_blobs, output_blobs);
 	/* The link can be newer than smbd's lookup of name, and MAXIMUM_ALLOWED includes DELETE. */
@@ -399,9 +418,10 @@ static NTSTATUS roamfs_create_file(vfs_handle_struct *handle, struct smb_request
 		(*result)->fsp_flags.initial_delete_on_close = false;
 		if (requests_deletion) {
 			close_file_free(request, result, ERROR_CLOSE);
-			return NT_STATUS_ACCESS_DENIED;
+			status = NT_STATUS_ACCESS_DENIED;
 		}
 	}
+	status = end_open(handle, request, status, result);
 	if (NT_STATUS_IS_OK(status) && (*result)->fake_file_handle == NULL && !NT_STATUS_IS_OK(status = vfs_stat_fsp(*result))) {
 		close_file_free(request, result, ERROR_CLOSE);
 	}

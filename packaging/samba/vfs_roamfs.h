@@ -15,6 +15,7 @@
 /* ioctl.go and lockoptions.go in internal/mount/fusefs have the same numbers. */
 #define ROAMFS_SET_LOCK_OPTIONS _IO('R', 0xf1)
 #define ROAMFS_REQUIRE_CHILD _IO('R', 0xf2)
+#define ROAMFS_SET_SHARE_MODE _IO('R', 0xf3)
 #define LOCK_OPTION_MANDATORY 1UL
 #define LOCK_OPTION_EXCLUSIVE 2UL
 
@@ -28,6 +29,17 @@ struct handle_state {
 	unsigned long link_inode;
 	/* locks is a talloc array of the handle's byte-range locks, oldest first. */
 	struct lock_struct *locks;
+	/* share_mode_descriptor holds the share mode of a handle whose own descriptor has O_PATH. It is -1 otherwise. */
+	int share_mode_descriptor;
+};
+
+/* pending_open is an open that smbd has not finished. It can contain an open for smbd's own use. */
+struct pending_open {
+	struct pending_open *outer;
+	uint32_t sharing;
+	/* is_attempted states that the mount has been asked for the share mode, and status is the result. */
+	bool is_attempted;
+	NTSTATUS status;
 };
 
 /* vfs_roamfs.c */
@@ -36,6 +48,8 @@ extern bool is_parent_missing;
 struct handle_state *get_handle_state(vfs_handle_struct *handle, files_struct *fsp);
 bool is_refusal(int error);
 void keep_valid(SMB_STRUCT_STAT *attributes);
+int open_for_ioctl(int directory, const char *path, int flags);
+bool get_descriptor_path(const files_struct *fsp, char path[PATH_MAX]);
 
 /* connection.c */
 int roamfs_connect(vfs_handle_struct *handle, const char *service, const char *user);
@@ -56,6 +70,11 @@ int roamfs_closedir(vfs_handle_struct *handle, DIR *directory);
 NTSTATUS roamfs_lock_range(vfs_handle_struct *handle, struct byte_range_lock *locks, struct lock_struct *lock);
 bool roamfs_unlock_range(vfs_handle_struct *handle, struct byte_range_lock *locks, const struct lock_struct *lock);
 bool roamfs_lock(vfs_handle_struct *handle, files_struct *fsp, int command, off_t offset, off_t length, int type);
+
+/* sharemode.c */
+void begin_open(struct pending_open *pending, uint32_t sharing);
+bool acquire_share_mode(vfs_handle_struct *handle, files_struct *fsp);
+NTSTATUS end_open(vfs_handle_struct *handle, struct smb_request *request, NTSTATUS status, files_struct **result);
 
 /* copy.c */
 struct tevent_req *roamfs_offload_write_send(vfs_handle_struct *handle, TALLOC_CTX *context, struct tevent_context *events, uint32_t control_code,

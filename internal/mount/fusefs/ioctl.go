@@ -12,6 +12,7 @@ import (
 const (
 	ioctlSetLockOptions = 0x52f1 // _IO('R', 0xf1)
 	ioctlRequireChild   = 0x52f2 // _IO('R', 0xf2)
+	ioctlSetShareMode   = 0x52f3 // _IO('R', 0xf3)
 )
 
 func (fs *fileSystem) serveIoctl(request request) error {
@@ -20,6 +21,8 @@ func (fs *fileSystem) serveIoctl(request request) error {
 	switch isDirectory := input.Flags&fuse.IOCTL_DIR != 0; {
 	case input.Cmd == ioctlSetLockOptions && !isDirectory:
 		return fs.files.getState(input.Fh).lockOptions.setFlags(request.Uid, input.Arg)
+	case input.Cmd == ioctlSetShareMode && !isDirectory:
+		return fs.setShareMode(request, fs.getHandle(input.Fh), input.Arg)
 	case input.Cmd == ioctlRequireChild && isDirectory:
 		fs.requiredChildren.Store(directoryUser{request.id, request.Pid}, requiredChild{input.Fh, input.Arg})
 		return nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -53,6 +54,7 @@ func (handle *Handle) releaseLocksAtClose(isSelected func(lockOwner, *Handle) bo
 	}
 }
 
+// reliesOnLocks ignores a share mode. Each read and change verifies that itself, so a close needs no request for it.
 func (handle *Handle) reliesOnLocks() bool {
 	table := handle.state.locks.Load()
 	if table == nil {
@@ -61,7 +63,8 @@ func (handle *Handle) reliesOnLocks() bool {
 	table.confirmed.mutex.Lock()
 	defer table.confirmed.mutex.Unlock()
 	for dependent := range table.confirmed.dependents {
-		if dependent.handle == handle {
+		isShareMode := func(lock *pb.Lock) bool { return getLockOwner(lock) == dependent.owner && state.IsShareModeLock(lock) }
+		if dependent.handle == handle && !slices.ContainsFunc(table.confirmed.locks, isShareMode) {
 			return true
 		}
 	}
@@ -82,7 +85,7 @@ func (handle *Handle) RecordLockThread(thread uint32) {
 		locks = append(locks, loss.locks...)
 	}
 	table.confirmed.mutex.Unlock()
-	if locks = slices.DeleteFunc(locks, func(lock *pb.Lock) bool { return lock.IsFlock }); len(locks) == 0 {
+	if locks = slices.DeleteFunc(locks, func(lock *pb.Lock) bool { return lock.IsFlock || state.IsShareModeLock(lock) }); len(locks) == 0 {
 		return
 	}
 	process, _ := prefetchSource{handle.volume}.GetProcess(thread)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -23,14 +24,19 @@ type exclusiveLockStart struct {
 	links []*pb.ParentLink
 }
 
+// isExclusiveApplicationLock excludes a share mode, which each SMB client's open for writing has.
+func isExclusiveApplicationLock(lock *pb.Lock) bool {
+	return lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE && !state.IsShareModeLock(lock)
+}
+
 func (confirmed *confirmedLocks) hasExclusiveLockLocked(process uint32) bool {
-	return slices.ContainsFunc(confirmed.locks, func(lock *pb.Lock) bool { return lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE && lock.Pid == process })
+	return slices.ContainsFunc(confirmed.locks, func(lock *pb.Lock) bool { return isExclusiveApplicationLock(lock) && lock.Pid == process })
 }
 
 // recordLockStartLocked precedes the addition of lock, which has been granted on inode, to the locks of file.
 func (volume *Volume) recordLockStartLocked(file *inodeState, lock *pb.Lock, inode *pb.Inode) {
 	confirmed := &file.getLockTable().confirmed
-	if lock.Type != pb.LockType_LOCK_TYPE_EXCLUSIVE || confirmed.hasExclusiveLockLocked(lock.Pid) {
+	if !isExclusiveApplicationLock(lock) || confirmed.hasExclusiveLockLocked(lock.Pid) {
 		return
 	}
 	if confirmed.exclusiveStarts == nil {
@@ -50,7 +56,7 @@ func (volume *Volume) importLockStarts(file *inodeState) {
 	confirmed := &file.getLockTable().confirmed
 	confirmed.exclusiveStarts = map[uint32]exclusiveLockStart{}
 	for _, lock := range confirmed.locks {
-		if lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE {
+		if isExclusiveApplicationLock(lock) {
 			confirmed.exclusiveStarts[lock.Pid] = exclusiveLockStart{timeNs: importedStartTimeNs}
 			volume.lockedFiles.Store(file, nil)
 		}

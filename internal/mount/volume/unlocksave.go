@@ -27,7 +27,7 @@ func (volume *Volume) mayHaveStores(file uint64) bool {
 
 // markMappingGuard returns the request for lock. No other process can hold a flock(2) lock beside an exclusive one.
 func (volume *Volume) markMappingGuard(file uint64, lock *pb.Lock) *pb.Lock {
-	if lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE && !lock.IsFlock && volume.mayHaveStores(file) && volume.config.Connection.IsFormatActive(format.Version5) {
+	if isExclusiveApplicationLock(lock) && !lock.IsFlock && volume.mayHaveStores(file) && volume.config.Connection.IsFormatActive(format.Version5) {
 		lock = lock.CloneVT()
 		lock.GuardsMapping = true
 	}

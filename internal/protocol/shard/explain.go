@@ -54,13 +54,13 @@ func (placer *placer) explainDemand(inode *pb.Inode) string {
 	return explanation
 }
 
-// explainConflicts names what state.IsMovable checks.
+// explainConflicts names what state.View.IsMovable checks.
 func (placer *placer) explainConflicts(inode *pb.Inode) (explanation string) {
 	if writer := inode.Writer; writer != nil {
 		explanation += "; open for writing at " + placer.formatSites(writer.Site)
 	}
 	var lockSites []uint32
-	for _, lock := range inode.Locks {
+	for _, lock := range placer.view.ListMoveBlockingLocks(inode) {
 		lockSites = append(lockSites, lock.Site)
 	}
 	if len(lockSites) > 0 {

@@ -299,7 +299,7 @@ func (handoffs *handoffManager) stageBatch(channel *channel, queue *[]*move) {
 			handoffs.recallBeforeStaging(attempt, inode)
 			continue
 		}
-		isMovable := inode != nil && state.IsMovable(attempt.planTurn(inode), nil, channel.site, attempt.candidate.SilentMounts...)
+		isMovable := inode != nil && handoffs.view.IsMovable(attempt.planTurn(inode), nil, channel.site, attempt.candidate.SilentMounts...)
 		if inode != nil && !isMovable && !attempt.hasProbed {
 			handoffs.probeBeforeStaging(attempt, inode)
 			continue

@@ -23,7 +23,7 @@ func (placer *placer) returnLoans() {
 			inode := placer.view.GetHeader(id)
 			switch lender := placer.peers.getPeer(getLender(inode)); {
 			case getLender(inode) == 0 || state.IsOrphan(inode) || placer.backoff.isBackingOff(id):
-			case lender == nil || inode.HoldSite == placer.config.Site || !state.IsMovable(inode, nil, lender.site):
+			case lender == nil || inode.HoldSite == placer.config.Site || !placer.view.IsMovable(inode, nil, lender.site):
 				placer.gatherer.keepFragment(id)
 			case !placer.peers.isSuspect(lender.site):
 				placer.handoffs.startMoves(lender, []*pb.ReleaseCandidate{{Fragment: id}})

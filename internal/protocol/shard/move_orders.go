@@ -122,7 +122,7 @@ func (handoffs *handoffManager) resumeBatch(ids []uint64) {
 func (handoffs *handoffManager) hasOrderExpired(inode *pb.Inode, order *pb.MoveOrder) bool {
 	age := time.Duration(handoffs.env.GetWallTime() - order.TimeNs)
 	reachableDuration := handoffs.env.Now().Sub(handoffs.peers.getPeer(order.DestinationSite).reachableSince)
-	return min(age, reachableDuration) > orderTimeout && !state.IsMovable(inode, nil, order.DestinationSite)
+	return min(age, reachableDuration) > orderTimeout && !handoffs.view.IsMovable(inode, nil, order.DestinationSite)
 }
 
 // orderFailures groups fragments by the encoded pb.MoveOrder that states their failure.

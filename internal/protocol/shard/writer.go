@@ -109,7 +109,7 @@ func (fencer *fencer) listSilentMounts(inode *pb.Inode, destination uint32) (sil
 		}
 	}
 	addHolder(lease.Holder{Site: inode.Writer.GetSite(), Mount: inode.Writer.GetMount()})
-	for _, lock := range inode.Locks {
+	for _, lock := range fencer.view.ListMoveBlockingLocks(inode) {
 		addHolder(lease.Holder{Site: lock.Site, Mount: lock.Mount})
 	}
 	fencer.scheduler.RunAll(len(holders), func(index int) {

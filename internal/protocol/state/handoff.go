@@ -11,7 +11,7 @@ import (
 const maxTransferBytes = 1 << 20
 
 // IsMovable reports whether inode may be handed to destination now. silentMounts is that of a pb.ReleaseCandidate.
-func IsMovable(inode *pb.Inode, intents []*pb.Intent, destination uint32, silentMounts ...uint64) bool {
+func (view View) IsMovable(inode *pb.Inode, intents []*pb.Intent, destination uint32, silentMounts ...uint64) bool {
 	if IsFrozen(inode) || inode.IsDraft || inode.Seal != nil {
 		return false
 	}
@@ -21,7 +21,7 @@ func IsMovable(inode *pb.Inode, intents []*pb.Intent, destination uint32, silent
 	if writer := inode.Writer; writer != nil && (isBlocking(writer.Site, writer.Mount) || fragment.IsDirectory(inode.Id)) {
 		return false // The IDs that a directory's writer reserved must be created at their home.
 	}
-	return len(intents) == 0 && !slices.ContainsFunc(inode.Locks, func(lock *pb.Lock) bool { return isBlocking(lock.Site, lock.Mount) })
+	return len(intents) == 0 && !slices.ContainsFunc(view.ListMoveBlockingLocks(inode), func(lock *pb.Lock) bool { return isBlocking(lock.Site, lock.Mount) })
 }
 
 // applyRelease is the only decision point of a handoff.
@@ -33,7 +33,7 @@ func (state *machine) applyRelease(command *pb.Release) *Result {
 	transfer, transferBytes := new(pb.Transfer), 0
 	for _, candidate := range command.Candidates {
 		inode := state.GetHeader(candidate.Fragment)
-		if inode == nil || inode.Epoch != candidate.Epoch || !IsMovable(inode, state.GetIntents(inode.Id), destination, candidate.SilentMounts...) {
+		if inode == nil || inode.Epoch != candidate.Epoch || !state.IsMovable(inode, state.GetIntents(inode.Id), destination, candidate.SilentMounts...) {
 			continue
 		}
 		order := state.GetMoveOrder(inode.Id)
