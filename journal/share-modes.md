@@ -26,7 +26,15 @@ Only the last was built. The others were ruled out on paper.
 ## Results
 Medians of an open, one access and the close by SMB, at 150 ms, on three shared cores.
 
-RESULTS
+| | Before, remote | After, remote | Before, owner | After, owner |
+|---|---|---|---|---|
+| Read of a cached file, with "deny write" | 1.2 ms | 0.9 ms | 1.6 ms | 2.4 ms |
+| The same with write access | 1.8 ms | 620 ms | 1.6 ms | 160 ms |
+| Creation and write | 929 ms | 1,239 ms | 11 ms | 12 ms |
+| Overwrite | 1,408 ms | 1,554 ms | 17 ms | 11 ms |
+| Deletion | 156 ms | 310 ms | 2.8 ms | 8.9 ms |
+
+Each version ran once, with 40 reads and 5 of each other case.
 
 ## Costs and limits
 - While an SMB client has a file open for writing, its delegation is revoked. Each SMB read of it at another site than the owner's then costs two round trips.

@@ -41,15 +41,25 @@ int roamfs_connect(vfs_handle_struct *handle, const char *service, const char *u
 	return SMB_VFS_NEXT_CONNECT(handle, service, user);
 }
 
+/* permit_close keeps smbd's cleanup from panicking at a directory that the interrupted request has opened for itself. */
+static files_struct *permit_close(files_struct *fsp, void *unused)
+{
+	fsp->fsp_flags.is_dirfsp = false;
+	return NULL;
+}
+
 /* end_connection returns only within the cleanup that its first call has started. */
-static void end_connection(void)
+void end_connection(const char *reason)
 {
 	static bool is_exiting;
 
 	if (!is_exiting) {
 		is_exiting = true;
-		DBG_ERR("closing the connection, because its roamfs mount has ended\n");
-		exit_server_cleanly("the roamfs mount has ended");
+		DBG_ERR("closing the connection, because %s\n", reason);
+		if (global_smbXsrv_client != NULL) {
+			files_forall(global_smbXsrv_client->sconn, permit_close, NULL);
+		}
+		exit_server_cleanly(reason);
 	}
 }
 
@@ -57,7 +67,7 @@ static void end_connection(void)
 void check_connection(bool has_failed)
 {
 	if (has_failed && errno == ENOTCONN) {
-		end_connection();
+		end_connection("its roamfs mount has ended");
 	}
 }
 
@@ -77,7 +87,7 @@ static void check_share_root(vfs_handle_struct *handle)
 	dev_t expected = (uintptr_t)handle->data, actual = get_device(AT_FDCWD);
 
 	if (expected != 0 && actual != 0 && actual != expected) {
-		end_connection();
+		end_connection("its roamfs mount has ended");
 	}
 }
 

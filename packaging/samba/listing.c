@@ -71,12 +71,17 @@ static bool is_parent_entry(const char *path)
 	return ISDOTDOT(separator == NULL ? path : separator + 1);
 }
 
-/* check_listing ends the connection after a refusal of path within a listing. A listing is complete without its parent. */
+/* is_required_by_listing reports whether a listing is in progress that would be incomplete without path. It needs no parent. */
+bool is_required_by_listing(const char *path)
+{
+	return is_listing && !is_parent_entry(path);
+}
+
+/* check_listing ends the connection after a refusal of path that a listing requires. */
 void check_listing(bool has_failed, const char *path)
 {
-	if (has_failed && is_listing && is_refusal(errno) && !is_parent_entry(path)) {
-		DBG_ERR("closing the connection, because a listing would be incomplete: %s\n", strerror(errno));
-		exit_server_cleanly("roamfs refused a part of a listing");
+	if (has_failed && is_refusal(errno) && is_required_by_listing(path)) {
+		end_connection("roamfs has refused a part of a listing");
 	}
 }
 
@@ -93,15 +98,27 @@ static int test_entry(int directory, const char *name)
 	return (fstatat(directory, name, &attributes, 0) != 0 || getxattr(path, SAMBA_XATTR_DOS_ATTRIB, NULL, 0) < 0) && is_refusal(errno) ? errno : 0;
 }
 
-/* test_listing returns the first error among the first entries of directory that match mask, or 0. */
-static int test_listing(DIR *directory, const char *mask, bool is_case_sensitive)
+/* matches_mask reports whether smbd lists name for mask. It also compares the 8.3 name. */
+static bool matches_mask(const connection_struct *connection, const char *name, const char *mask)
 {
+	char short_name[13];
+
+	return mask_match(name, mask, connection->case_sensitive) ||
+	       (lp_mangled_names(connection->params) != MANGLED_NAMES_NO && name_to_8_3(name, short_name, false, connection->params) &&
+		mask_match(short_name, mask, connection->case_sensitive));
+}
+
+/* test_listing returns the first error among the first entries of directory that match mask, or 0. */
+static int test_listing(const connection_struct *connection, DIR *directory, const char *mask)
+{
+	struct stat attributes;
 	int error = 0;
 
-	if (!ms_has_wild(mask)) {
+	/* smbd reads the directory for a single name only if that is missing, and may have another case. */
+	if (!ms_has_wild(mask) && (connection->case_sensitive || fstatat(dirfd(directory), mask, &attributes, 0) == 0 || errno != ENOENT)) {
 		return test_entry(dirfd(directory), mask);
 	}
-	for (int count = 0; error == 0 && count < MAX_TESTED_ENTRY_COUNT; count++) {
+	for (int count = 0; error == 0 && count < MAX_TESTED_ENTRY_COUNT;) {
 		struct dirent *entry;
 
 		errno = 0;
@@ -109,7 +126,8 @@ static int test_listing(DIR *directory, const char *mask, bool is_case_sensitive
 			error = errno;
 			break;
 		}
-		if (mask_match(entry->d_name, mask, is_case_sensitive)) {
+		if (matches_mask(connection, entry->d_name, mask)) {
+			count++;
 			error = test_entry(dirfd(directory), entry->d_name);
 		}
 	}
@@ -145,7 +163,7 @@ DIR *roamfs_fdopendir(vfs_handle_struct *handle, files_struct *fsp, const char *
 		close(descriptor);
 		return NULL;
 	}
-	error = test_listing(tested, mask, handle->conn->case_sensitive);
+	error = test_listing(handle->conn, tested, mask);
 	closedir(tested);
 	/* Samba's client library takes the error of a listing for its end, and reports only that of the close. */
 	get_handle_state(handle, fsp)->close_error = error;

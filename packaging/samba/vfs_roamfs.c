@@ -222,10 +222,37 @@ static struct smb_filename *roamfs_realpath(vfs_handle_struct *handle, TALLOC_CT
 	return result;
 }
 
+/*
+ * should_refuse_xattrs reports whether fsp is a directory whose extended attributes would wait for a heal, and sets errno.
+ * smbd reads those of ".." and of each opened directory, and uses defaults after a refusal.
+ */
+static bool should_refuse_xattrs(const files_struct *fsp)
+{
+	int descriptor;
+	bool would_wait;
+
+	if (!S_ISDIR(fsp->fsp_name->st.st_ex_mode) || is_required_by_listing(fsp->fsp_name->base_name) ||
+	    (descriptor = open_for_ioctl(fsp_get_pathref_fd(fsp), ".", 0)) < 0) { /* With O_DIRECTORY, the open itself would wait. */
+		return false;
+	}
+	would_wait = ioctl(descriptor, ROAMFS_TEST_XATTRS, 0UL) != 0 && errno == EHOSTUNREACH;
+	close_descriptor(descriptor);
+	return would_wait;
+}
+
+static ssize_t roamfs_flistxattr(vfs_handle_struct *handle, files_struct *fsp, char *names, size_t size)
+{
+	return should_refuse_xattrs(fsp) ? -1 : SMB_VFS_NEXT_FLISTXATTR(handle, fsp, names, size);
+}
+
 static ssize_t roamfs_fgetxattr(vfs_handle_struct *handle, files_struct *fsp, const char *name, void *value, size_t size)
 {
-	ssize_t result = SMB_VFS_NEXT_FGETXATTR(handle, fsp, name, value, size);
+	ssize_t result;
 
+	if (strcmp(name, SAMBA_XATTR_DOS_ATTRIB) == 0 && should_refuse_xattrs(fsp)) {
+		return -1;
+	}
+	result = SMB_VFS_NEXT_FGETXATTR(handle, fsp, name, value, size);
 	check_listing(result < 0, fsp->fsp_name->base_name);
 	return result;
 }
@@ -442,6 +469,7 @@ static struct vfs_fn_pointers roamfs_functions = {
 	.chdir_fn = roamfs_chdir,
 	.readlinkat_fn = roamfs_readlinkat,
 	.realpath_fn = roamfs_realpath,
+	.flistxattr_fn = roamfs_flistxattr,
 	.fgetxattr_fn = roamfs_fgetxattr,
 	.parent_pathname_fn = roamfs_parent_pathname,
 	.renameat_fn = roamfs_renameat,

@@ -16,6 +16,7 @@
 #define ROAMFS_SET_LOCK_OPTIONS _IO('R', 0xf1)
 #define ROAMFS_REQUIRE_CHILD _IO('R', 0xf2)
 #define ROAMFS_SET_SHARE_MODE _IO('R', 0xf3)
+#define ROAMFS_TEST_XATTRS _IO('R', 0xf4)
 #define LOCK_OPTION_MANDATORY 1UL
 #define LOCK_OPTION_EXCLUSIVE 2UL
 
@@ -53,12 +54,14 @@ bool get_descriptor_path(const files_struct *fsp, char path[PATH_MAX]);
 
 /* connection.c */
 int roamfs_connect(vfs_handle_struct *handle, const char *service, const char *user);
+void end_connection(const char *reason);
 void check_connection(bool has_failed);
 void check_working_directory(void);
 int roamfs_chdir(vfs_handle_struct *handle, const struct smb_filename *name);
 bool refresh_share_root(vfs_handle_struct *handle, const char *path);
 
 /* listing.c */
+bool is_required_by_listing(const char *path);
 void check_listing(bool has_failed, const char *path);
 int take_entry_descriptor(const files_struct *directory, const char *name);
 DIR *roamfs_fdopendir(vfs_handle_struct *handle, files_struct *fsp, const char *mask, uint32_t attributes);
