@@ -44,3 +44,10 @@ age for a rewrite only at its start (`open.go` of v2.1.7), so that age fell from
 
 `TestRandomDiscards` runs the selection from nodes with random offline parts, under all faults. At the end it discards everything, and the freed replicas must be exactly those that the audits had predicted.
 Writing that check showed a wrong bound: the sum that rejects a hopeless demand left out an entry whose other hard link had been discarded.
+
+## Cost
+
+`roamfs bench regression overwrites --features trash --old-features trash`, against the previous release, in 9 alternating rounds on four shared cores: the median ratios of the times were
+0.85 to 1.15. Renames with 16 writers had 1.13 (4 KiB) and 1.15 (60,000 bytes), and the other ten cases 0.98 or less. Single rounds differ by a factor of 2, so this shows no cost and does not exclude one of 15%.
+
+25,000 saves of 60,000 bytes through metadata disks of 600 MiB gave no error in one run. 31 of them took over 2 s, and the longest 3.3 s.
