@@ -66,7 +66,7 @@ func (client *Client) MkdirAll(ctx context.Context, path string, mode fs.FileMod
 }
 
 // Remove removes a file or an empty directory. A file that is open stays usable until it is closed,
-// or gives ESTALE once the client that has it open has been silent for 90 s.
+// or gives ESTALE once the client that has it open has been silent for a day (90 s if another client has just removed it).
 func (client *Client) Remove(ctx context.Context, path string) error {
 	return client.useLocation(ctx, "remove", path, changeLast, func(found location) error { return client.removeLocation(ctx, found) })
 }

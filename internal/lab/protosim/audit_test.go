@@ -234,6 +234,9 @@ func (group *group) findGarbageRow(pathPins []uint64) (err error) {
 	if len(group.view.ListOrphans(0, 1)) > 0 {
 		err = errors.New("a row of the orphan table remains")
 	}
+	if len(group.view.ListOrphanHolds(0, math.MaxUint64))+len(group.view.ListSilentMounts()) > 0 {
+		err = errors.New("a hold or a silent mount remains")
+	}
 	return err
 }
 
@@ -304,6 +307,7 @@ func (sim *simulation) checkRecovery() {
 	for len(sim.mounts) > 0 {
 		sim.mounts[0].crashProcess()
 	}
+	sim.evictsCrashedMounts = true
 	sim.waitForNoError(quiescenceTimeout, func() error {
 		if err := errors.Join(sim.findPendingWork(), sim.findUnpinnedAncestor()); err != nil {
 			return err

@@ -204,6 +204,12 @@ check_mutant format-of-rows RandomUpgrades 'format lost|old program' \
 check_mutant format-of-command RandomUpgrades 'old program' \
   protocol/state/format.go 'format.Check(version, latest); err != nil' 'format.Check(version, latest); false'
 
+check_mutant hold-of-own-orphan RandomSilentMounts 'was deleted during the silence' \
+  protocol/shard/orphan_holds.go 'if !isUnnamed && !isOpen ||' 'if !isUnnamed && !isOpen || true ||'
+
+check_mutant hold-of-reported-orphan RandomSilentMounts 'was deleted during the silence' \
+  protocol/shard/orphan_holds.go 'isQueried && !isHeld[index]' 'isQueried && !isHeld[index] && false'
+
 check_mutant lock-revocation RandomLocks 'conflicts with' \
   protocol/shard/lockdelegation.go 'case isExclusive(lock):' 'case false:'
 

@@ -353,11 +353,13 @@ func TestFailoverDoesNotRestartTheWaitForAnExitedMount(t *testing.T) {
 }
 
 // reportExit sends what the watchdog of a crashed mount sends.
-func (mount *mount) reportExit() {
+func (mount *mount) reportExit() { mount.sendHeartbeats(&pb.Heartbeat{HasExited: true}) }
+
+func (mount *mount) sendHeartbeats(heartbeat *pb.Heartbeat) {
 	for shard := range mount.sim.shardCount {
 		mount.sim.network.sendMessage(mount.site.number, &pb.Message{
 			From: &pb.Address{Site: mount.site.number, Mount: mount.id}, To: &pb.Address{Site: mount.site.number, Shard: shard}, RequestId: 1,
-			Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{HasExited: true}},
+			Body: &pb.Message_Heartbeat{Heartbeat: heartbeat},
 		})
 	}
 }

@@ -199,7 +199,9 @@ func (model *model) applyMutation(applied *mutationRecord) {
 	switch kind := applied.mutation.Kind.(type) {
 	case *pb.Mutation_Create:
 		model.addFragment(applied.created, kind.Create.Mode)
-		model.replaceEntry(subject{kind.Create.Directory, string(kind.Create.Name)}, 0, applied.created)
+		if !kind.Create.IsUnnamed {
+			model.replaceEntry(subject{kind.Create.Directory, string(kind.Create.Name)}, 0, applied.created)
+		}
 		model.applyWrites(applied.created, applied.writes)
 		if template := kind.Create.Template; template != nil {
 			model.hideLastFragment()

@@ -253,7 +253,8 @@ func listReplaced(entry *pb.Entry) []subject {
 
 func (mount *mount) removeEntry(name subject) {
 	if entry := mount.lookUpEntry(name); entry.GetChild() != 0 {
-		mount.applyMutation(&pb.Mutation{Kind: &pb.Mutation_Remove{Remove: &pb.Remove{Directory: name.id, Entry: entry}}}, listReplaced(entry)...)
+		remove := &pb.Mutation{OpenFile: mount.getOpenFile(entry), Kind: &pb.Mutation_Remove{Remove: &pb.Remove{Directory: name.id, Entry: entry}}}
+		mount.applyMutation(remove, listReplaced(entry)...)
 	}
 }
 
@@ -273,7 +274,7 @@ func (mount *mount) renameEntry(from, to subject, exchange bool) *pb.Reply {
 	if from.id != to.id && (fragment.IsDirectory(source.Child) || fragment.IsDirectory(target.Child)) && !mount.addAncestors(rename) {
 		return nil
 	}
-	return mount.applyMutation(&pb.Mutation{Kind: &pb.Mutation_Rename{Rename: rename}}, listReplaced(target)...)
+	return mount.applyMutation(&pb.Mutation{OpenFile: mount.getOpenFile(target), Kind: &pb.Mutation_Rename{Rename: rename}}, listReplaced(target)...)
 }
 
 func (mount *mount) addAncestors(rename *pb.Rename) (isValid bool) {

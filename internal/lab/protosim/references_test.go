@@ -24,9 +24,15 @@ func TestSilentMountKeepsOrphanUntilMountTimeout(t *testing.T) {
 		sim.runFor(2 * fragment.MountTimeout)
 		expectStored(true, "after a silence of its mount")
 
-		user.isIsolated = true
+		unreported := started.targetFile
+		user.runTask(func() { user.readFragment(unreported, query{}) })
+		user.isOpen[unreported], user.isIsolated = true, true
+		owner.runTask(func() { owner.removeEntry(subject{started.target, "a"}) })
 		sim.runFor(fragment.MountTimeout + 15*time.Second)
-		expectStored(false, "after MountTimeout")
+		expectStored(true, "after MountTimeout")
+		if sim.findOwner(unreported) != 0 {
+			sim.reportViolation("an orphan that the silent mount has never reported remains after MountTimeout")
+		}
 	})
 }
 

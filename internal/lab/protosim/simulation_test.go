@@ -55,6 +55,8 @@ type simulation struct {
 	paging shard.PagingLimits
 	// forbidsErrors makes every refusal and every fence a violation.
 	forbidsErrors bool
+	// evictsCrashedMounts ends the holds of the mounts that have crashed without a report.
+	evictsCrashedMounts bool
 	// partitionTime, if not 0, is the start of the only cut, during which refusalLimit applies.
 	partitionTime time.Duration
 

@@ -73,6 +73,8 @@ func (volume *Volume) mutateRemoving(ctx context.Context, mutation *pb.Mutation,
 		if err := writer.releaseLease(); err != nil {
 			return err
 		}
+	} else if volume.states.isOpen(volume.states.findState(child)) {
+		mutation.OpenFile = child
 	}
 	_, err := volume.sendMutation(ctx, mutation)
 	if err == nil {

@@ -43,7 +43,7 @@ const (
 	// OrphanTimeout is how long an unlinked fragment that several mounts have used outlives the last read
 	// that reached its owner, even without a reference.
 	OrphanTimeout = 20 * time.Second
-	// MountTimeout is how long a silent mount keeps unlinked fragments from being deleted.
+	// MountTimeout is how long a silent mount keeps all unlinked fragments from being deleted, and not only those that it holds.
 	MountTimeout = 90 * time.Second
 )
 

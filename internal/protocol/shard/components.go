@@ -45,6 +45,7 @@ type Leader struct {
 	sealer        *sealer
 	capturer      *capturer
 	collector     *orphanCollector
+	holdAuditor   *holdAuditor
 	trash         *trashManager
 	copier        *entryCopier
 	handoffs      *handoffManager
@@ -123,5 +124,6 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 		siteCache: siteCache, reads: reads, stager: stager, compactor: compactor, auditor: auditor, copies: copies, sealer: sealer,
 		collector: collector, trash: trash, handoffs: handoffs, placer: placer, mutations: mutations, inspector: inspector, recovery: recovery,
 		heartbeats: heartbeats, loans: &loanAuditor{term, peers, rpc}, lister: lister, copier: copier, capturer: capturer,
+		holdAuditor: &holdAuditor{termContext: term, locator: locator, registry: registry},
 	}
 }

@@ -165,6 +165,8 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 		return leader.children.serveFindChildren(body.FindChildren)
 	case *pb.Message_FindReferences:
 		return leader.registry.serveFindReferences(body.FindReferences)
+	case *pb.Message_HoldOrphan:
+		return leader.registry.serveHoldOrphan(body.HoldOrphan)
 	case *pb.Message_Recover:
 		return leader.recovery.serveRecover(body.Recover)
 	case *pb.Message_Probe:
@@ -248,7 +250,9 @@ func (leader *Leader) serveMutation(request *pb.Message, mutation *pb.Mutation) 
 		return makeErrno(syscall.EINVAL)
 	}
 	leader.registry.enrollHolder(getHolder(request.From))
-	return leader.serveAccess(request, leader.mutations.serveOwnedMutation, leader.siteCache.serveProxyMutation)
+	return leader.registry.serveWithHold(request, func() *pb.Reply {
+		return leader.serveAccess(request, leader.mutations.serveOwnedMutation, leader.siteCache.serveProxyMutation)
+	})
 }
 
 func (leader *Leader) serveWorkingSet(request *pb.Message, set *pb.StoredWorkingSet) *pb.Reply {

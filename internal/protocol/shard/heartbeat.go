@@ -70,7 +70,7 @@ func (heartbeats *heartbeatManager) serveHeartbeat(request *pb.Message, heartbea
 	case holder.Mount == 0:
 	case heartbeat.GetClose():
 		heartbeats.registry.startRemoval(holder)
-		heartbeats.scheduler.Go(func() { heartbeats.registry.unregisterMount(holder) })
+		heartbeats.scheduler.Go(func() { heartbeats.registry.unregisterMount(holder, false) })
 	case heartbeats.registry.unrecoveredHolders[holder] != 0:
 		heartbeats.registry.sendReset(holder)
 	default:

@@ -72,6 +72,9 @@ type Config struct {
 	Formats *format.Tracker
 	// FencedMounts is shared by the leaders of a process. If it is nil, each fence needs its own probes.
 	FencedMounts *FencedMounts
+	// GetMountCertificate returns the certificate of a mount that is connected to the node, or nil. IsEvicted takes such a result.
+	GetMountCertificate func(mount uint64) *pb.MountCertificate
+	IsEvicted           func(certificate *pb.MountCertificate) bool
 	// GetSiteName names a site in refusals and explanations.
 	GetSiteName func(site uint32) string
 	// GetSiteSilence returns for how long the node has had no round trip with a site. A new leader
@@ -227,6 +230,7 @@ func (leader *Leader) runMaintenance() {
 		leader.pins.startRequestedPins()
 		pinLock.TryGo(leader.scheduler, leader.pins.collectPins)
 		orphanLock.TryGo(leader.scheduler, leader.collector.collectOrphans)
+		leader.holdAuditor.startAudit()
 		leader.trash.startExpiry()
 		gatherLock.TryGo(leader.scheduler, leader.placer.gatherExtents)
 		loanLock.TryGo(leader.scheduler, leader.loans.auditLoans)

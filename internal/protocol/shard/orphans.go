@@ -16,7 +16,7 @@ const (
 	referenceQueryInterval = 3 * time.Second
 	// maxTrackedOrphans bounds lastUse. Further orphans wait until these are deleted.
 	maxTrackedOrphans = 1 << 18
-	// maxOrphanOutage is how long a site that is cut off can keep unlinked files open.
+	// maxOrphanOutage is how long a site that is cut off, or a silent mount, can keep unlinked files open.
 	maxOrphanOutage = 24 * time.Hour
 )
 
@@ -83,7 +83,7 @@ func (collector *orphanCollector) purgeUnreferenced(orphans []uint64, creator ui
 			continue
 		}
 		if creator != 0 {
-			unreferenced = subtractReferences(queried, collector.registry.askMounts([]uint64{creator}, queried))
+			unreferenced = subtractReferences(queried, collector.registry.askMounts([]uint64{creator}, collector.makeReferenceQuery(queried)))
 		} else if collector.canReachAllSites() {
 			unreferenced = collector.removeReferenced(queried)
 		}
@@ -124,11 +124,11 @@ func (collector *orphanCollector) purgeOrphans(orphans []uint64, askedCreator ui
 // cannot be asked, unless that has been silent for maxOrphanOutage.
 func (collector *orphanCollector) removeReferenced(orphans []uint64) []uint64 {
 	peers := slices.DeleteFunc(slices.Clone(collector.peers.all), func(peer *peer) bool { return collector.peers.getSilence(peer.site) >= maxOrphanOutage })
-	unreferenced := orphans
+	unreferenced, query := orphans, collector.makeReferenceQuery(orphans)
 	// The sites are asked at once, so that the waits for their silent mounts do not add up.
 	collector.scheduler.RunAll(len(peers)+1, func(index int) {
 		var reply *pb.Reply
-		if query := (&pb.FindReferences{Orphans: orphans}); index == len(peers) {
+		if index == len(peers) {
 			reply = collector.registry.serveFindReferences(query)
 		} else {
 			request := &pb.Message{Class: pb.Class_CLASS_MIGRATION, Body: &pb.Message_FindReferences{FindReferences: query}}
@@ -137,6 +137,16 @@ func (collector *orphanCollector) removeReferenced(orphans []uint64) []uint64 {
 		unreferenced = subtractReferences(unreferenced, reply)
 	})
 	return unreferenced
+}
+
+func (collector *orphanCollector) makeReferenceQuery(orphans []uint64) *pb.FindReferences {
+	query := &pb.FindReferences{Orphans: orphans}
+	for _, id := range orphans {
+		if fragment.IsSealed(id) && collector.view.GetHeader(id).GetIsDraft() {
+			query.Drafts = append(query.Drafts, id)
+		}
+	}
+	return query
 }
 
 // subtractReferences returns the elements of orphans that reply, an answer to FindReferences, shows to be unreferenced.

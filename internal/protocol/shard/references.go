@@ -13,7 +13,7 @@ import (
 const maxWriterQueryCount = 6
 
 // A mount is registered, in the replicated state, from its first lease until it unmounts or has been
-// silent for fragment.MountTimeout. Only a registered mount can refer to the shard's fragments.
+// silent for fragment.MountTimeout. An unregistered mount refers only to the fragments that it has a pb.OrphanHold on.
 
 const (
 	// referenceRetryInterval is the time between the copies of a FindReferences to a mount.
@@ -26,11 +26,13 @@ func (registry *holderRegistry) serveFindReferences(query *pb.FindReferences) *p
 	if query.GetListsWriters() {
 		return registry.listLocalWriters()
 	}
-	return registry.askMounts(registry.view.ListMounts(), query.GetOrphans())
+	return registry.askMounts(registry.view.ListMounts(), query)
 }
 
-// askMounts answers FindReferences for mounts of this site. It unregisters those that stay silent.
-func (registry *holderRegistry) askMounts(mounts, orphans []uint64) *pb.Reply {
+// askMounts answers query, which may be nil, for mounts of this site. It unregisters those that stay silent.
+func (registry *holderRegistry) askMounts(mounts []uint64, query *pb.FindReferences) *pb.Reply {
+	orphans := query.GetOrphans()
+	reports := registry.newReferenceReports(query)
 	pending := make([]*call, len(mounts))
 	for index, mount := range mounts {
 		pending[index] = registry.rpc.openCall(&pb.Message{Body: &pb.Message_FindReferences{FindReferences: &pb.FindReferences{Mount: mount, Orphans: orphans}}})
@@ -54,17 +56,20 @@ func (registry *holderRegistry) askMounts(mounts, orphans []uint64) *pb.Reply {
 				return !registry.view.IsRegistered(getHolder(call).Mount)
 			}
 			reply.Fragments = append(reply.Fragments, call.replies[0].GetReply().Fragments...)
+			registry.addReport(reports, getHolder(call).Mount, call.replies[0].GetReply().Fragments)
 			return true
 		})
+		registry.storeReports(reports)
 		slices.Sort(reply.Fragments)
 		reply.Fragments = slices.Compact(reply.Fragments)
 	}
 	for _, call := range pending {
-		if !registry.unregisterMount(getHolder(call)) {
+		if !registry.unregisterMount(getHolder(call), true) {
 			reply.Fragments = orphans // It renews its leases, so it is alive.
 		}
 	}
 	registry.waitForLeaderLease() // A later leader may have registered other mounts.
+	reply.Fragments = slices.Concat(reply.Fragments, registry.listHeldOrphans(reports))
 	return reply
 }
 
@@ -89,12 +94,15 @@ func (registry *holderRegistry) addIdleMount(holder lease.Holder) {
 	}
 }
 
-// unregisterMount fails if holder may have leases.
-func (registry *holderRegistry) unregisterMount(holder lease.Holder) (isUnregistered bool) {
+// unregisterMount fails if holder may have leases. Unless isSilent, holder has unmounted, which also ends its holds.
+func (registry *holderRegistry) unregisterMount(holder lease.Holder, isSilent bool) (isUnregistered bool) {
 	defer registry.holderLocks.Lock(registry.scheduler, holder)()
-	if !registry.registered[holder] && registry.view.IsRegistered(holder.Mount) {
+	if !registry.registered[holder] && (registry.view.IsRegistered(holder.Mount) || !isSilent && registry.view.IsSilent(holder.Mount)) {
 		registry.table.GetRenewer().RemoveMount(holder.Mount) // Its next heartbeat must register it again.
 		change := &pb.ChangeHolderRegistry{Site: holder.Site, Mount: holder.Mount, Remove: true, ChangesRegistration: true}
+		if isSilent && !registry.view.HasExited(holder.Mount) && registry.view.HasOrphanHolds(holder.Mount) {
+			change.HoldsExpiryTimeNs = registry.env.GetWallTime() + int64(maxOrphanOutage)
+		}
 		registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
 	}
 	return !registry.registered[holder]

@@ -173,7 +173,7 @@ func (registry *holderRegistry) startRemoval(holder lease.Holder) {
 // its kernel caches attributes until then.
 func (registry *holderRegistry) serveExitReport(holder lease.Holder) *pb.Reply {
 	defer registry.holderLocks.Lock(registry.scheduler, holder)()
-	if registry.view.IsRegistered(holder.Mount) && !registry.view.HasExited(holder.Mount) {
+	if (registry.view.IsRegistered(holder.Mount) || registry.view.IsSilent(holder.Mount)) && !registry.view.HasExited(holder.Mount) {
 		change := &pb.ChangeHolderRegistry{Site: holder.Site, Mount: holder.Mount, Remove: !registry.registered[holder], HasExited: true}
 		registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
 	}

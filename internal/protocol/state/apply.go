@@ -121,6 +121,9 @@ func (program Program) Apply(site, shard uint32, store kv.Store, index uint64, e
 		if change.HasExited {
 			state.recordExit(change.Mount)
 		}
+		state.updateSilentMount(change)
+	case *pb.Command_ChangeOrphanHolds:
+		state.changeOrphanHolds(kind.ChangeOrphanHolds)
 	case *pb.Command_SummarizeLeases:
 		result.LeaseSummaries = kind.SummarizeLeases
 	case *pb.Command_StoreWorkingSet:

@@ -12,6 +12,8 @@ const (
 	tableEntryCopy      = 'e' // directory -> EntryCopy
 	tableFragment       = 'f' // fragment, row kind, suffix: the rows that a handoff carries
 	tableGatherRequest  = 'g' // fragment: it arrived on loan, or without some of its extents
+	tableOrphanHold     = 'h' // fragment, mount -> OrphanHold
+	tableSilentMount    = 'i' // unregistered mount -> the wall time at which its rows of tableOrphanHold expire
 	tableChildLink      = 'l' // directory, name, 0, child -> file type: links of owned and pinned fragments
 	tableCounter        = 'm' // counter, site -> value
 	tableIntent         = 'n' // fragment -> IntentList

@@ -398,6 +398,7 @@ type Message struct {
 	//	*Message_SetPin
 	//	*Message_Push
 	//	*Message_FindReferences
+	//	*Message_HoldOrphan
 	//	*Message_TreeRequest
 	//	*Message_CopyEntries
 	//	*Message_QueryEntryCopy
@@ -806,6 +807,15 @@ func (x *Message) GetFindReferences() *FindReferences {
 	return nil
 }
 
+func (x *Message) GetHoldOrphan() *OrphanHold {
+	if x != nil {
+		if x, ok := x.Body.(*Message_HoldOrphan); ok {
+			return x.HoldOrphan
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetTreeRequest() *TreeRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Message_TreeRequest); ok {
@@ -981,6 +991,11 @@ type Message_FindReferences struct {
 	FindReferences *FindReferences `protobuf:"bytes,48,opt,name=find_references,json=findReferences,proto3,oneof"`
 }
 
+type Message_HoldOrphan struct {
+	// hold_orphan, between the shards of one site, asks for that row. From format version 5.
+	HoldOrphan *OrphanHold `protobuf:"bytes,490,opt,name=hold_orphan,json=holdOrphan,proto3,oneof"`
+}
+
 type Message_TreeRequest struct {
 	TreeRequest *TreeRequest `protobuf:"bytes,60,opt,name=tree_request,json=treeRequest,proto3,oneof"`
 }
@@ -1063,6 +1078,8 @@ func (*Message_SetPin) isMessage_Body() {}
 func (*Message_Push) isMessage_Body() {}
 
 func (*Message_FindReferences) isMessage_Body() {}
+
+func (*Message_HoldOrphan) isMessage_Body() {}
 
 func (*Message_TreeRequest) isMessage_Body() {}
 
@@ -2070,6 +2087,8 @@ type Mutation struct {
 	IsTreeChange bool `protobuf:"varint,120,opt,name=is_tree_change,json=isTreeChange,proto3" json:"is_tree_change,omitempty"`
 	// audit is present if fragment.IsAudited. No log entry has it.
 	Audit *AuditStamp `protobuf:"bytes,270,opt,name=audit,proto3" json:"audit,omitempty"`
+	// open_file is the file whose name a Remove or Rename removes, if the mount has it open. No log entry has it.
+	OpenFile uint64 `protobuf:"fixed64,490,opt,name=open_file,json=openFile,proto3" json:"open_file,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Mutation_Create
@@ -2188,6 +2207,13 @@ func (x *Mutation) GetAudit() *AuditStamp {
 		return x.Audit
 	}
 	return nil
+}
+
+func (x *Mutation) GetOpenFile() uint64 {
+	if x != nil {
+		return x.OpenFile
+	}
+	return 0
 }
 
 func (x *Mutation) GetKind() isMutation_Kind {
@@ -4131,9 +4157,13 @@ type FindReferences struct {
 	// mount is the receiver, if that is a mount.
 	Mount uint64 `protobuf:"fixed64,2,opt,name=mount,proto3" json:"mount,omitempty"`
 	// lists_writers asks instead for all files that are open for writing.
-	ListsWriters  bool `protobuf:"varint,3,opt,name=lists_writers,json=listsWriters,proto3" json:"lists_writers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ListsWriters bool `protobuf:"varint,3,opt,name=lists_writers,json=listsWriters,proto3" json:"lists_writers,omitempty"`
+	// drafts has those of orphans that get no OrphanHold, because they end with the call that makes them.
+	Drafts []uint64 `protobuf:"fixed64,490,rep,packed,name=drafts,proto3" json:"drafts,omitempty"`
+	// lists_open_files asks instead for all files of the shard that are open.
+	ListsOpenFiles bool `protobuf:"varint,491,opt,name=lists_open_files,json=listsOpenFiles,proto3" json:"lists_open_files,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindReferences) Reset() {
@@ -4187,6 +4217,144 @@ func (x *FindReferences) GetListsWriters() bool {
 	return false
 }
 
+func (x *FindReferences) GetDrafts() []uint64 {
+	if x != nil {
+		return x.Drafts
+	}
+	return nil
+}
+
+func (x *FindReferences) GetListsOpenFiles() bool {
+	if x != nil {
+		return x.ListsOpenFiles
+	}
+	return false
+}
+
+// OrphanHold records, at the site of mount, that mount refers to a fragment which has no name or is about to lose one.
+type OrphanHold struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Orphan uint64                 `protobuf:"fixed64,1,opt,name=orphan,proto3" json:"orphan,omitempty"`
+	Mount  uint64                 `protobuf:"fixed64,2,opt,name=mount,proto3" json:"mount,omitempty"`
+	// certificate is that of mount, if the leader knew it.
+	Certificate *MountCertificate `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// index is that of the log entry which stored the row.
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrphanHold) Reset() {
+	*x = OrphanHold{}
+	mi := &file_message_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrphanHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrphanHold) ProtoMessage() {}
+
+func (x *OrphanHold) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrphanHold.ProtoReflect.Descriptor instead.
+func (*OrphanHold) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *OrphanHold) GetOrphan() uint64 {
+	if x != nil {
+		return x.Orphan
+	}
+	return 0
+}
+
+func (x *OrphanHold) GetMount() uint64 {
+	if x != nil {
+		return x.Mount
+	}
+	return 0
+}
+
+func (x *OrphanHold) GetCertificate() *MountCertificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *OrphanHold) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// MountCertificate is what an Eviction matches.
+type MountCertificate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IssueTimeNs   int64                  `protobuf:"fixed64,2,opt,name=issue_time_ns,json=issueTimeNs,proto3" json:"issue_time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MountCertificate) Reset() {
+	*x = MountCertificate{}
+	mi := &file_message_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MountCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MountCertificate) ProtoMessage() {}
+
+func (x *MountCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MountCertificate.ProtoReflect.Descriptor instead.
+func (*MountCertificate) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *MountCertificate) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MountCertificate) GetIssueTimeNs() int64 {
+	if x != nil {
+		return x.IssueTimeNs
+	}
+	return 0
+}
+
 // Inspect returns the stored Inodes of those fragments that the owner of Message.fragment owns.
 // It grants and recalls nothing, and does not count as use.
 type Inspect struct {
@@ -4220,7 +4388,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4232,7 +4400,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4245,7 +4413,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Inspect) GetFragments() []uint64 {
@@ -4334,7 +4502,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4346,7 +4514,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4359,7 +4527,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Move) GetFragments() []uint64 {
@@ -4405,7 +4573,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4585,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4598,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Takeover) GetByteBudget() uint64 {
@@ -4466,7 +4634,7 @@ type TakeoverResult struct {
 
 func (x *TakeoverResult) Reset() {
 	*x = TakeoverResult{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4478,7 +4646,7 @@ func (x *TakeoverResult) String() string {
 func (*TakeoverResult) ProtoMessage() {}
 
 func (x *TakeoverResult) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4491,7 +4659,7 @@ func (x *TakeoverResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverResult.ProtoReflect.Descriptor instead.
 func (*TakeoverResult) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TakeoverResult) GetAccepted() []*FragmentCost {
@@ -4519,7 +4687,7 @@ type FragmentCost struct {
 
 func (x *FragmentCost) Reset() {
 	*x = FragmentCost{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4531,7 +4699,7 @@ func (x *FragmentCost) String() string {
 func (*FragmentCost) ProtoMessage() {}
 
 func (x *FragmentCost) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4544,7 +4712,7 @@ func (x *FragmentCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentCost.ProtoReflect.Descriptor instead.
 func (*FragmentCost) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FragmentCost) GetFragment() uint64 {
@@ -4574,7 +4742,7 @@ type MoveOrder struct {
 
 func (x *MoveOrder) Reset() {
 	*x = MoveOrder{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4586,7 +4754,7 @@ func (x *MoveOrder) String() string {
 func (*MoveOrder) ProtoMessage() {}
 
 func (x *MoveOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4599,7 +4767,7 @@ func (x *MoveOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOrder.ProtoReflect.Descriptor instead.
 func (*MoveOrder) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MoveOrder) GetDestinationSite() uint32 {
@@ -4633,7 +4801,7 @@ type CheckLoans struct {
 
 func (x *CheckLoans) Reset() {
 	*x = CheckLoans{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4645,7 +4813,7 @@ func (x *CheckLoans) String() string {
 func (*CheckLoans) ProtoMessage() {}
 
 func (x *CheckLoans) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4658,7 +4826,7 @@ func (x *CheckLoans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoans.ProtoReflect.Descriptor instead.
 func (*CheckLoans) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckLoans) GetFragments() []uint64 {
@@ -4682,7 +4850,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4694,7 +4862,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4707,7 +4875,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -4743,7 +4911,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4755,7 +4923,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4768,7 +4936,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -4814,7 +4982,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4826,7 +4994,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4839,7 +5007,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -4920,7 +5088,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4932,7 +5100,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4945,7 +5113,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{41}
+	return file_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -4994,7 +5162,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5006,7 +5174,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5019,7 +5187,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{42}
+	return file_message_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -5046,7 +5214,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5058,7 +5226,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5071,7 +5239,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{43}
+	return file_message_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -5091,7 +5259,7 @@ type CopyEntries struct {
 
 func (x *CopyEntries) Reset() {
 	*x = CopyEntries{}
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5103,7 +5271,7 @@ func (x *CopyEntries) String() string {
 func (*CopyEntries) ProtoMessage() {}
 
 func (x *CopyEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5116,7 +5284,7 @@ func (x *CopyEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyEntries.ProtoReflect.Descriptor instead.
 func (*CopyEntries) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{44}
+	return file_message_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CopyEntries) GetBatches() []*EntryBatch {
@@ -5138,7 +5306,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5150,7 +5318,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5163,7 +5331,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{45}
+	return file_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *EntryBatch) GetCopy() *EntryCopy {
@@ -5199,7 +5367,7 @@ type EntryCopy struct {
 
 func (x *EntryCopy) Reset() {
 	*x = EntryCopy{}
-	mi := &file_message_proto_msgTypes[46]
+	mi := &file_message_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5211,7 +5379,7 @@ func (x *EntryCopy) String() string {
 func (*EntryCopy) ProtoMessage() {}
 
 func (x *EntryCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[46]
+	mi := &file_message_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5224,7 +5392,7 @@ func (x *EntryCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryCopy.ProtoReflect.Descriptor instead.
 func (*EntryCopy) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{46}
+	return file_message_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EntryCopy) GetDirectory() uint64 {
@@ -5285,7 +5453,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[47]
+	mi := &file_message_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5297,7 +5465,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[47]
+	mi := &file_message_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5310,7 +5478,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{47}
+	return file_message_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -5352,7 +5520,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[48]
+	mi := &file_message_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5364,7 +5532,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[48]
+	mi := &file_message_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5377,7 +5545,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{48}
+	return file_message_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -5397,7 +5565,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[49]
+	mi := &file_message_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5409,7 +5577,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[49]
+	mi := &file_message_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5422,7 +5590,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{49}
+	return file_message_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Row) GetKey() []byte {
@@ -5448,7 +5616,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[50]
+	mi := &file_message_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5460,7 +5628,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[50]
+	mi := &file_message_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5473,7 +5641,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{50}
+	return file_message_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -5498,7 +5666,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[51]
+	mi := &file_message_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5510,7 +5678,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[51]
+	mi := &file_message_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5523,7 +5691,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{51}
+	return file_message_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -5569,7 +5737,7 @@ type EnsurePathPinned struct {
 
 func (x *EnsurePathPinned) Reset() {
 	*x = EnsurePathPinned{}
-	mi := &file_message_proto_msgTypes[52]
+	mi := &file_message_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5581,7 +5749,7 @@ func (x *EnsurePathPinned) String() string {
 func (*EnsurePathPinned) ProtoMessage() {}
 
 func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[52]
+	mi := &file_message_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5594,7 +5762,7 @@ func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsurePathPinned.ProtoReflect.Descriptor instead.
 func (*EnsurePathPinned) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{52}
+	return file_message_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *EnsurePathPinned) GetDirectory() uint64 {
@@ -5637,7 +5805,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[53]
+	mi := &file_message_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5649,7 +5817,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[53]
+	mi := &file_message_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5662,7 +5830,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{53}
+	return file_message_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -5710,7 +5878,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[54]
+	mi := &file_message_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5722,7 +5890,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[54]
+	mi := &file_message_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5735,7 +5903,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{54}
+	return file_message_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -5762,7 +5930,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xbb\x11\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xf3\x11\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -5816,7 +5984,9 @@ const file_message_proto_rawDesc = "" +
 	"\rfind_children\x18( \x01(\v2\x14.roamfs.FindChildrenH\x00R\ffindChildren\x12)\n" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
 	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04push\x12A\n" +
-	"\x0ffind_references\x180 \x01(\v2\x16.roamfs.FindReferencesH\x00R\x0efindReferences\x128\n" +
+	"\x0ffind_references\x180 \x01(\v2\x16.roamfs.FindReferencesH\x00R\x0efindReferences\x126\n" +
+	"\vhold_orphan\x18\xea\x03 \x01(\v2\x12.roamfs.OrphanHoldH\x00R\n" +
+	"holdOrphan\x128\n" +
 	"\ftree_request\x18< \x01(\v2\x13.roamfs.TreeRequestH\x00R\vtreeRequest\x128\n" +
 	"\fcopy_entries\x18y \x01(\v2\x13.roamfs.CopyEntriesH\x00R\vcopyEntries\x12=\n" +
 	"\x10query_entry_copy\x18z \x01(\v2\x11.roamfs.EntryCopyH\x00R\x0equeryEntryCopy\x125\n" +
@@ -5931,7 +6101,7 @@ const file_message_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12!\n" +
 	"\fdata_version\x18\x02 \x01(\x04R\vdataVersion\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\rR\x06length\"\xb9\x05\n" +
+	"\x06length\x18\x04 \x01(\rR\x06length\"\xd7\x05\n" +
 	"\bMutation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -5943,7 +6113,8 @@ const file_message_proto_rawDesc = "" +
 	"\x0ekept_elsewhere\x18\r \x03(\v2\x13.roamfs.LeaseSerialR\rkeptElsewhere\x12/\n" +
 	"\breleased\x18F \x03(\v2\x13.roamfs.LeaseSerialR\breleased\x12$\n" +
 	"\x0eis_tree_change\x18x \x01(\bR\fisTreeChange\x12)\n" +
-	"\x05audit\x18\x8e\x02 \x01(\v2\x12.roamfs.AuditStampR\x05audit\x12(\n" +
+	"\x05audit\x18\x8e\x02 \x01(\v2\x12.roamfs.AuditStampR\x05audit\x12\x1c\n" +
+	"\topen_file\x18\xea\x03 \x01(\x06R\bopenFile\x12(\n" +
 	"\x06create\x18\b \x01(\v2\x0e.roamfs.CreateH\x00R\x06create\x12\"\n" +
 	"\x04link\x18\t \x01(\v2\f.roamfs.LinkH\x00R\x04link\x12(\n" +
 	"\x06remove\x18\n" +
@@ -6101,11 +6272,22 @@ const file_message_proto_rawDesc = "" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12#\n" +
 	"\rrelease_fence\x18\x03 \x01(\x04R\freleaseFence\x12#\n" +
-	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"e\n" +
+	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"\xa9\x01\n" +
 	"\x0eFindReferences\x12\x18\n" +
 	"\aorphans\x18\x01 \x03(\x06R\aorphans\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12#\n" +
-	"\rlists_writers\x18\x03 \x01(\bR\flistsWriters\"\xa5\x03\n" +
+	"\rlists_writers\x18\x03 \x01(\bR\flistsWriters\x12\x17\n" +
+	"\x06drafts\x18\xea\x03 \x03(\x06R\x06drafts\x12)\n" +
+	"\x10lists_open_files\x18\xeb\x03 \x01(\bR\x0elistsOpenFiles\"\x8c\x01\n" +
+	"\n" +
+	"OrphanHold\x12\x16\n" +
+	"\x06orphan\x18\x01 \x01(\x06R\x06orphan\x12\x14\n" +
+	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12:\n" +
+	"\vcertificate\x18\x03 \x01(\v2\x18.roamfs.MountCertificateR\vcertificate\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"J\n" +
+	"\x10MountCertificate\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
+	"\rissue_time_ns\x18\x02 \x01(\x10R\vissueTimeNs\"\xa5\x03\n" +
 	"\aInspect\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12-\n" +
 	"\vtested_lock\x18\x02 \x01(\v2\f.roamfs.LockR\n" +
@@ -6267,7 +6449,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_message_proto_goTypes = []any{
 	(Class)(0),               // 0: roamfs.Class
 	(Code)(0),                // 1: roamfs.Code
@@ -6304,192 +6486,196 @@ var file_message_proto_goTypes = []any{
 	(*RecallAck)(nil),        // 32: roamfs.RecallAck
 	(*Probe)(nil),            // 33: roamfs.Probe
 	(*FindReferences)(nil),   // 34: roamfs.FindReferences
-	(*Inspect)(nil),          // 35: roamfs.Inspect
-	(*Move)(nil),             // 36: roamfs.Move
-	(*Takeover)(nil),         // 37: roamfs.Takeover
-	(*TakeoverResult)(nil),   // 38: roamfs.TakeoverResult
-	(*FragmentCost)(nil),     // 39: roamfs.FragmentCost
-	(*MoveOrder)(nil),        // 40: roamfs.MoveOrder
-	(*CheckLoans)(nil),       // 41: roamfs.CheckLoans
-	(*AuditExtents)(nil),     // 42: roamfs.AuditExtents
-	(*ExtentClaim)(nil),      // 43: roamfs.ExtentClaim
-	(*Origin)(nil),           // 44: roamfs.Origin
-	(*Prepare)(nil),          // 45: roamfs.Prepare
-	(*QueryDecision)(nil),    // 46: roamfs.QueryDecision
-	(*Stage)(nil),            // 47: roamfs.Stage
-	(*CopyEntries)(nil),      // 48: roamfs.CopyEntries
-	(*EntryBatch)(nil),       // 49: roamfs.EntryBatch
-	(*EntryCopy)(nil),        // 50: roamfs.EntryCopy
-	(*Deliver)(nil),          // 51: roamfs.Deliver
-	(*Transfer)(nil),         // 52: roamfs.Transfer
-	(*Row)(nil),              // 53: roamfs.Row
-	(*PullMoves)(nil),        // 54: roamfs.PullMoves
-	(*RevokePin)(nil),        // 55: roamfs.RevokePin
-	(*EnsurePathPinned)(nil), // 56: roamfs.EnsurePathPinned
-	(*FindChildren)(nil),     // 57: roamfs.FindChildren
-	(*ChildLink)(nil),        // 58: roamfs.ChildLink
-	(*Pointer)(nil),          // 59: roamfs.Pointer
-	(*ClientInfo)(nil),       // 60: roamfs.ClientInfo
-	(*Load)(nil),             // 61: roamfs.Load
-	(*StoredWorkingSet)(nil), // 62: roamfs.StoredWorkingSet
-	(*TrashRequest)(nil),     // 63: roamfs.TrashRequest
-	(*TotalsRequest)(nil),    // 64: roamfs.TotalsRequest
-	(*Resolve)(nil),          // 65: roamfs.Resolve
-	(*SetPin)(nil),           // 66: roamfs.SetPin
-	(*Push)(nil),             // 67: roamfs.Push
-	(*Recover)(nil),          // 68: roamfs.Recover
-	(*LinkEstimate)(nil),     // 69: roamfs.LinkEstimate
-	(*TreeReply)(nil),        // 70: roamfs.TreeReply
-	(*RecoveryReply)(nil),    // 71: roamfs.RecoveryReply
-	(*Entry)(nil),            // 72: roamfs.Entry
-	(*TrashReply)(nil),       // 73: roamfs.TrashReply
-	(*TotalsReply)(nil),      // 74: roamfs.TotalsReply
-	(*Inode)(nil),            // 75: roamfs.Inode
-	(*SlicePatch)(nil),       // 76: roamfs.SlicePatch
-	(*AuditStamp)(nil),       // 77: roamfs.AuditStamp
-	(*Operation)(nil),        // 78: roamfs.Operation
-	(*CommitWrite)(nil),      // 79: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 80: roamfs.SetAttributes
-	(*Seal)(nil),             // 81: roamfs.Seal
-	(*FreezeTree)(nil),       // 82: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 83: roamfs.AddReferences
-	(*CaptureTree)(nil),      // 84: roamfs.CaptureTree
-	(*ChangeBatch)(nil),      // 85: roamfs.ChangeBatch
-	(*DetachChildren)(nil),   // 86: roamfs.DetachChildren
-	(*Lock)(nil),             // 87: roamfs.Lock
-	(*Extent)(nil),           // 88: roamfs.Extent
-	(*TransactionID)(nil),    // 89: roamfs.TransactionID
-	(*ParentLink)(nil),       // 90: roamfs.ParentLink
+	(*OrphanHold)(nil),       // 35: roamfs.OrphanHold
+	(*MountCertificate)(nil), // 36: roamfs.MountCertificate
+	(*Inspect)(nil),          // 37: roamfs.Inspect
+	(*Move)(nil),             // 38: roamfs.Move
+	(*Takeover)(nil),         // 39: roamfs.Takeover
+	(*TakeoverResult)(nil),   // 40: roamfs.TakeoverResult
+	(*FragmentCost)(nil),     // 41: roamfs.FragmentCost
+	(*MoveOrder)(nil),        // 42: roamfs.MoveOrder
+	(*CheckLoans)(nil),       // 43: roamfs.CheckLoans
+	(*AuditExtents)(nil),     // 44: roamfs.AuditExtents
+	(*ExtentClaim)(nil),      // 45: roamfs.ExtentClaim
+	(*Origin)(nil),           // 46: roamfs.Origin
+	(*Prepare)(nil),          // 47: roamfs.Prepare
+	(*QueryDecision)(nil),    // 48: roamfs.QueryDecision
+	(*Stage)(nil),            // 49: roamfs.Stage
+	(*CopyEntries)(nil),      // 50: roamfs.CopyEntries
+	(*EntryBatch)(nil),       // 51: roamfs.EntryBatch
+	(*EntryCopy)(nil),        // 52: roamfs.EntryCopy
+	(*Deliver)(nil),          // 53: roamfs.Deliver
+	(*Transfer)(nil),         // 54: roamfs.Transfer
+	(*Row)(nil),              // 55: roamfs.Row
+	(*PullMoves)(nil),        // 56: roamfs.PullMoves
+	(*RevokePin)(nil),        // 57: roamfs.RevokePin
+	(*EnsurePathPinned)(nil), // 58: roamfs.EnsurePathPinned
+	(*FindChildren)(nil),     // 59: roamfs.FindChildren
+	(*ChildLink)(nil),        // 60: roamfs.ChildLink
+	(*Pointer)(nil),          // 61: roamfs.Pointer
+	(*ClientInfo)(nil),       // 62: roamfs.ClientInfo
+	(*Load)(nil),             // 63: roamfs.Load
+	(*StoredWorkingSet)(nil), // 64: roamfs.StoredWorkingSet
+	(*TrashRequest)(nil),     // 65: roamfs.TrashRequest
+	(*TotalsRequest)(nil),    // 66: roamfs.TotalsRequest
+	(*Resolve)(nil),          // 67: roamfs.Resolve
+	(*SetPin)(nil),           // 68: roamfs.SetPin
+	(*Push)(nil),             // 69: roamfs.Push
+	(*Recover)(nil),          // 70: roamfs.Recover
+	(*LinkEstimate)(nil),     // 71: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 72: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 73: roamfs.RecoveryReply
+	(*Entry)(nil),            // 74: roamfs.Entry
+	(*TrashReply)(nil),       // 75: roamfs.TrashReply
+	(*TotalsReply)(nil),      // 76: roamfs.TotalsReply
+	(*Inode)(nil),            // 77: roamfs.Inode
+	(*SlicePatch)(nil),       // 78: roamfs.SlicePatch
+	(*AuditStamp)(nil),       // 79: roamfs.AuditStamp
+	(*Operation)(nil),        // 80: roamfs.Operation
+	(*CommitWrite)(nil),      // 81: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 82: roamfs.SetAttributes
+	(*Seal)(nil),             // 83: roamfs.Seal
+	(*FreezeTree)(nil),       // 84: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 85: roamfs.AddReferences
+	(*CaptureTree)(nil),      // 86: roamfs.CaptureTree
+	(*ChangeBatch)(nil),      // 87: roamfs.ChangeBatch
+	(*DetachChildren)(nil),   // 88: roamfs.DetachChildren
+	(*Lock)(nil),             // 89: roamfs.Lock
+	(*Extent)(nil),           // 90: roamfs.Extent
+	(*TransactionID)(nil),    // 91: roamfs.TransactionID
+	(*ParentLink)(nil),       // 92: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	4,   // 0: roamfs.Message.from:type_name -> roamfs.Address
 	4,   // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,   // 2: roamfs.Message.class:type_name -> roamfs.Class
-	59,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
-	60,  // 4: roamfs.Message.client:type_name -> roamfs.ClientInfo
+	61,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	62,  // 4: roamfs.Message.client:type_name -> roamfs.ClientInfo
 	6,   // 5: roamfs.Message.reply:type_name -> roamfs.Reply
 	9,   // 6: roamfs.Message.read:type_name -> roamfs.Read
 	12,  // 7: roamfs.Message.mutation:type_name -> roamfs.Mutation
 	24,  // 8: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
 	32,  // 9: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
-	35,  // 10: roamfs.Message.inspect:type_name -> roamfs.Inspect
-	36,  // 11: roamfs.Message.move:type_name -> roamfs.Move
-	61,  // 12: roamfs.Message.load:type_name -> roamfs.Load
-	62,  // 13: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
+	37,  // 10: roamfs.Message.inspect:type_name -> roamfs.Inspect
+	38,  // 11: roamfs.Message.move:type_name -> roamfs.Move
+	63,  // 12: roamfs.Message.load:type_name -> roamfs.Load
+	64,  // 13: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
 	11,  // 14: roamfs.Message.read_page:type_name -> roamfs.ReadPage
-	63,  // 15: roamfs.Message.trash:type_name -> roamfs.TrashRequest
-	64,  // 16: roamfs.Message.totals:type_name -> roamfs.TotalsRequest
+	65,  // 15: roamfs.Message.trash:type_name -> roamfs.TrashRequest
+	66,  // 16: roamfs.Message.totals:type_name -> roamfs.TotalsRequest
 	25,  // 17: roamfs.Message.node_heartbeat:type_name -> roamfs.NodeHeartbeat
 	27,  // 18: roamfs.Message.node_renewal:type_name -> roamfs.NodeRenewal
 	31,  // 19: roamfs.Message.recalls:type_name -> roamfs.Recalls
 	33,  // 20: roamfs.Message.probe:type_name -> roamfs.Probe
-	42,  // 21: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	45,  // 22: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	65,  // 23: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	46,  // 24: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	47,  // 25: roamfs.Message.stage:type_name -> roamfs.Stage
-	51,  // 26: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	54,  // 27: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	55,  // 28: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	56,  // 29: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
-	57,  // 30: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	66,  // 31: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	67,  // 32: roamfs.Message.push:type_name -> roamfs.Push
+	44,  // 21: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	47,  // 22: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	67,  // 23: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	48,  // 24: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	49,  // 25: roamfs.Message.stage:type_name -> roamfs.Stage
+	53,  // 26: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	56,  // 27: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	57,  // 28: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	58,  // 29: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
+	59,  // 30: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	68,  // 31: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	69,  // 32: roamfs.Message.push:type_name -> roamfs.Push
 	34,  // 33: roamfs.Message.find_references:type_name -> roamfs.FindReferences
-	19,  // 34: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	48,  // 35: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
-	50,  // 36: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
-	41,  // 37: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
-	68,  // 38: roamfs.Message.recover:type_name -> roamfs.Recover
-	1,   // 39: roamfs.Reply.code:type_name -> roamfs.Code
-	59,  // 40: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	10,  // 41: roamfs.Reply.grants:type_name -> roamfs.Grant
-	29,  // 42: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	3,   // 43: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	59,  // 44: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	58,  // 45: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	69,  // 46: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
-	62,  // 47: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
-	8,   // 48: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	7,   // 49: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	70,  // 50: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	71,  // 51: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	72,  // 52: roamfs.Reply.entries:type_name -> roamfs.Entry
-	10,  // 53: roamfs.Reply.descendants:type_name -> roamfs.Grant
-	38,  // 54: roamfs.Reply.takeover:type_name -> roamfs.TakeoverResult
-	65,  // 55: roamfs.Reply.resolve:type_name -> roamfs.Resolve
-	73,  // 56: roamfs.Reply.trash:type_name -> roamfs.TrashReply
-	74,  // 57: roamfs.Reply.totals:type_name -> roamfs.TotalsReply
-	75,  // 58: roamfs.Grant.inode:type_name -> roamfs.Inode
-	72,  // 59: roamfs.Grant.entries:type_name -> roamfs.Entry
-	76,  // 60: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
-	40,  // 61: roamfs.Grant.move_order:type_name -> roamfs.MoveOrder
-	14,  // 62: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	23,  // 63: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
-	13,  // 64: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	23,  // 65: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
-	23,  // 66: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
-	77,  // 67: roamfs.Mutation.audit:type_name -> roamfs.AuditStamp
-	17,  // 68: roamfs.Mutation.create:type_name -> roamfs.Create
-	20,  // 69: roamfs.Mutation.link:type_name -> roamfs.Link
-	21,  // 70: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	22,  // 71: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	78,  // 72: roamfs.Mutation.update:type_name -> roamfs.Operation
-	18,  // 73: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	15,  // 74: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
-	16,  // 75: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
-	16,  // 76: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
-	79,  // 77: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	80,  // 78: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	75,  // 79: roamfs.Create.template:type_name -> roamfs.Inode
-	81,  // 80: roamfs.Publish.seal:type_name -> roamfs.Seal
-	14,  // 81: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	75,  // 82: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	82,  // 83: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	83,  // 84: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	84,  // 85: roamfs.TreeRequest.capture:type_name -> roamfs.CaptureTree
-	85,  // 86: roamfs.TreeRequest.change_batch:type_name -> roamfs.ChangeBatch
-	86,  // 87: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	72,  // 88: roamfs.Link.entry:type_name -> roamfs.Entry
-	72,  // 89: roamfs.Remove.entry:type_name -> roamfs.Entry
-	72,  // 90: roamfs.Rename.source:type_name -> roamfs.Entry
-	72,  // 91: roamfs.Rename.target:type_name -> roamfs.Entry
-	28,  // 92: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	26,  // 93: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
-	28,  // 94: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
-	30,  // 95: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	23,  // 96: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 97: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	23,  // 98: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	87,  // 99: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	78,  // 100: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	87,  // 101: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	2,   // 102: roamfs.Inspect.descent:type_name -> roamfs.Descent
-	37,  // 103: roamfs.Move.takeover:type_name -> roamfs.Takeover
-	39,  // 104: roamfs.TakeoverResult.accepted:type_name -> roamfs.FragmentCost
-	39,  // 105: roamfs.TakeoverResult.deferred:type_name -> roamfs.FragmentCost
-	43,  // 106: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	88,  // 107: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	14,  // 108: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	13,  // 109: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	89,  // 110: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	44,  // 111: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	78,  // 112: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	23,  // 113: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	89,  // 114: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	43,  // 115: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	49,  // 116: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
-	50,  // 117: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
-	72,  // 118: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
-	53,  // 119: roamfs.Transfer.rows:type_name -> roamfs.Row
-	90,  // 120: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	90,  // 121: roamfs.FindChildren.pinned_link:type_name -> roamfs.ParentLink
-	72,  // 122: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	123, // [123:123] is the sub-list for method output_type
-	123, // [123:123] is the sub-list for method input_type
-	123, // [123:123] is the sub-list for extension type_name
-	123, // [123:123] is the sub-list for extension extendee
-	0,   // [0:123] is the sub-list for field type_name
+	35,  // 34: roamfs.Message.hold_orphan:type_name -> roamfs.OrphanHold
+	19,  // 35: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
+	50,  // 36: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
+	52,  // 37: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
+	43,  // 38: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
+	70,  // 39: roamfs.Message.recover:type_name -> roamfs.Recover
+	1,   // 40: roamfs.Reply.code:type_name -> roamfs.Code
+	61,  // 41: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	10,  // 42: roamfs.Reply.grants:type_name -> roamfs.Grant
+	29,  // 43: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	3,   // 44: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	61,  // 45: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	60,  // 46: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	71,  // 47: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	64,  // 48: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	8,   // 49: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	7,   // 50: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	72,  // 51: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	73,  // 52: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	74,  // 53: roamfs.Reply.entries:type_name -> roamfs.Entry
+	10,  // 54: roamfs.Reply.descendants:type_name -> roamfs.Grant
+	40,  // 55: roamfs.Reply.takeover:type_name -> roamfs.TakeoverResult
+	67,  // 56: roamfs.Reply.resolve:type_name -> roamfs.Resolve
+	75,  // 57: roamfs.Reply.trash:type_name -> roamfs.TrashReply
+	76,  // 58: roamfs.Reply.totals:type_name -> roamfs.TotalsReply
+	77,  // 59: roamfs.Grant.inode:type_name -> roamfs.Inode
+	74,  // 60: roamfs.Grant.entries:type_name -> roamfs.Entry
+	78,  // 61: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
+	42,  // 62: roamfs.Grant.move_order:type_name -> roamfs.MoveOrder
+	14,  // 63: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	23,  // 64: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
+	13,  // 65: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	23,  // 66: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
+	23,  // 67: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
+	79,  // 68: roamfs.Mutation.audit:type_name -> roamfs.AuditStamp
+	17,  // 69: roamfs.Mutation.create:type_name -> roamfs.Create
+	20,  // 70: roamfs.Mutation.link:type_name -> roamfs.Link
+	21,  // 71: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	22,  // 72: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	80,  // 73: roamfs.Mutation.update:type_name -> roamfs.Operation
+	18,  // 74: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	15,  // 75: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
+	16,  // 76: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
+	16,  // 77: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
+	81,  // 78: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	82,  // 79: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	77,  // 80: roamfs.Create.template:type_name -> roamfs.Inode
+	83,  // 81: roamfs.Publish.seal:type_name -> roamfs.Seal
+	14,  // 82: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	77,  // 83: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	84,  // 84: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	85,  // 85: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	86,  // 86: roamfs.TreeRequest.capture:type_name -> roamfs.CaptureTree
+	87,  // 87: roamfs.TreeRequest.change_batch:type_name -> roamfs.ChangeBatch
+	88,  // 88: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	74,  // 89: roamfs.Link.entry:type_name -> roamfs.Entry
+	74,  // 90: roamfs.Remove.entry:type_name -> roamfs.Entry
+	74,  // 91: roamfs.Rename.source:type_name -> roamfs.Entry
+	74,  // 92: roamfs.Rename.target:type_name -> roamfs.Entry
+	28,  // 93: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	26,  // 94: roamfs.NodeHeartbeat.usage:type_name -> roamfs.ShardUsage
+	28,  // 95: roamfs.ShardUsage.usage:type_name -> roamfs.Usage
+	30,  // 96: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	23,  // 97: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 98: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	23,  // 99: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	36,  // 100: roamfs.OrphanHold.certificate:type_name -> roamfs.MountCertificate
+	89,  // 101: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	80,  // 102: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	89,  // 103: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	2,   // 104: roamfs.Inspect.descent:type_name -> roamfs.Descent
+	39,  // 105: roamfs.Move.takeover:type_name -> roamfs.Takeover
+	41,  // 106: roamfs.TakeoverResult.accepted:type_name -> roamfs.FragmentCost
+	41,  // 107: roamfs.TakeoverResult.deferred:type_name -> roamfs.FragmentCost
+	45,  // 108: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	90,  // 109: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	14,  // 110: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	13,  // 111: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	91,  // 112: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	46,  // 113: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	80,  // 114: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	23,  // 115: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	91,  // 116: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	45,  // 117: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	51,  // 118: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
+	52,  // 119: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
+	74,  // 120: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
+	55,  // 121: roamfs.Transfer.rows:type_name -> roamfs.Row
+	92,  // 122: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	92,  // 123: roamfs.FindChildren.pinned_link:type_name -> roamfs.ParentLink
+	74,  // 124: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	125, // [125:125] is the sub-list for method output_type
+	125, // [125:125] is the sub-list for method input_type
+	125, // [125:125] is the sub-list for extension type_name
+	125, // [125:125] is the sub-list for extension extendee
+	0,   // [0:125] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -6536,6 +6722,7 @@ func file_message_proto_init() {
 		(*Message_SetPin)(nil),
 		(*Message_Push)(nil),
 		(*Message_FindReferences)(nil),
+		(*Message_HoldOrphan)(nil),
 		(*Message_TreeRequest)(nil),
 		(*Message_CopyEntries)(nil),
 		(*Message_QueryEntryCopy)(nil),
@@ -6572,7 +6759,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

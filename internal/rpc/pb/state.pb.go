@@ -59,6 +59,7 @@ type Command struct {
 	//	*Command_ApplyChanges
 	//	*Command_DiscardTrash
 	//	*Command_RecordPeerTrash
+	//	*Command_ChangeOrphanHolds
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -367,6 +368,15 @@ func (x *Command) GetRecordPeerTrash() *PeerTrash {
 	return nil
 }
 
+func (x *Command) GetChangeOrphanHolds() *ChangeOrphanHolds {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ChangeOrphanHolds); ok {
+			return x.ChangeOrphanHolds
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -484,6 +494,10 @@ type Command_RecordPeerTrash struct {
 	RecordPeerTrash *PeerTrash `protobuf:"bytes,460,opt,name=record_peer_trash,json=recordPeerTrash,proto3,oneof"`
 }
 
+type Command_ChangeOrphanHolds struct {
+	ChangeOrphanHolds *ChangeOrphanHolds `protobuf:"bytes,490,opt,name=change_orphan_holds,json=changeOrphanHolds,proto3,oneof"`
+}
+
 func (*Command_CreateRoot) isCommand_Kind() {}
 
 func (*Command_Execute) isCommand_Kind() {}
@@ -539,6 +553,8 @@ func (*Command_ApplyChanges) isCommand_Kind() {}
 func (*Command_DiscardTrash) isCommand_Kind() {}
 
 func (*Command_RecordPeerTrash) isCommand_Kind() {}
+
+func (*Command_ChangeOrphanHolds) isCommand_Kind() {}
 
 // DropLoanBackups deletes the rows that a lender has kept of each loan, unless it has lent the fragment again.
 type DropLoanBackups struct {
@@ -1966,9 +1982,11 @@ type ChangeHolderRegistry struct {
 	// changes_registration also adds mount to, or removes it from, those that FindReferences asks.
 	ChangesRegistration bool `protobuf:"varint,8,opt,name=changes_registration,json=changesRegistration,proto3" json:"changes_registration,omitempty"`
 	// has_exited also records that the process of mount has ended.
-	HasExited     bool `protobuf:"varint,9,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasExited bool `protobuf:"varint,9,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
+	// holds_expiry_time_ns, if not 0, keeps the OrphanHolds of the unregistered mount in effect until that wall time. From format version 5.
+	HoldsExpiryTimeNs int64 `protobuf:"fixed64,490,opt,name=holds_expiry_time_ns,json=holdsExpiryTimeNs,proto3" json:"holds_expiry_time_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChangeHolderRegistry) Reset() {
@@ -2043,6 +2061,76 @@ func (x *ChangeHolderRegistry) GetHasExited() bool {
 	return false
 }
 
+func (x *ChangeHolderRegistry) GetHoldsExpiryTimeNs() int64 {
+	if x != nil {
+		return x.HoldsExpiryTimeNs
+	}
+	return 0
+}
+
+// ChangeOrphanHolds is logged from format version 5.
+type ChangeOrphanHolds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Added []*OrphanHold          `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
+	// removed deletes each row that has not been stored again since its OrphanHold.index.
+	Removed []*OrphanHold `protobuf:"bytes,2,rep,name=removed,proto3" json:"removed,omitempty"`
+	// released_mounts loses its ChangeHolderRegistry.holds_expiry_time_ns.
+	ReleasedMounts []uint64 `protobuf:"fixed64,3,rep,packed,name=released_mounts,json=releasedMounts,proto3" json:"released_mounts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ChangeOrphanHolds) Reset() {
+	*x = ChangeOrphanHolds{}
+	mi := &file_state_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeOrphanHolds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeOrphanHolds) ProtoMessage() {}
+
+func (x *ChangeOrphanHolds) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeOrphanHolds.ProtoReflect.Descriptor instead.
+func (*ChangeOrphanHolds) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ChangeOrphanHolds) GetAdded() []*OrphanHold {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *ChangeOrphanHolds) GetRemoved() []*OrphanHold {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *ChangeOrphanHolds) GetReleasedMounts() []uint64 {
+	if x != nil {
+		return x.ReleasedMounts
+	}
+	return nil
+}
+
 // SummarizeLeases changes no row. Replicas keep its summaries in memory, for the next leader.
 type SummarizeLeases struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2055,7 +2143,7 @@ type SummarizeLeases struct {
 
 func (x *SummarizeLeases) Reset() {
 	*x = SummarizeLeases{}
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2155,7 @@ func (x *SummarizeLeases) String() string {
 func (*SummarizeLeases) ProtoMessage() {}
 
 func (x *SummarizeLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2168,7 @@ func (x *SummarizeLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizeLeases.ProtoReflect.Descriptor instead.
 func (*SummarizeLeases) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{24}
+	return file_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SummarizeLeases) GetEndsEarlier() bool {
@@ -2109,7 +2197,7 @@ type LeaseSummary struct {
 
 func (x *LeaseSummary) Reset() {
 	*x = LeaseSummary{}
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2209,7 @@ func (x *LeaseSummary) String() string {
 func (*LeaseSummary) ProtoMessage() {}
 
 func (x *LeaseSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2222,7 @@ func (x *LeaseSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseSummary.ProtoReflect.Descriptor instead.
 func (*LeaseSummary) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{25}
+	return file_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeaseSummary) GetMount() uint64 {
@@ -2167,7 +2255,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2267,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2280,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{26}
+	return file_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Pin) GetInode() *Inode {
@@ -2221,7 +2309,7 @@ var File_state_proto protoreflect.FileDescriptor
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"\xf0\r\n" +
+	"seal.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"\xbe\x0e\n" +
 	"\aCommand\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x121\n" +
 	"\x14writer_latest_format\x18\xc9\x01 \x01(\rR\x12writerLatestFormat\x125\n" +
@@ -2256,7 +2344,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0fset_move_orders\x18z \x01(\v2\x15.roamfs.SetMoveOrdersH\x00R\rsetMoveOrders\x12;\n" +
 	"\rapply_changes\x18{ \x01(\v2\x14.roamfs.ApplyChangesH\x00R\fapplyChanges\x12<\n" +
 	"\rdiscard_trash\x18\xfa\x01 \x01(\v2\x14.roamfs.DiscardTrashH\x00R\fdiscardTrash\x12@\n" +
-	"\x11record_peer_trash\x18\xcc\x03 \x01(\v2\x11.roamfs.PeerTrashH\x00R\x0frecordPeerTrashB\x06\n" +
+	"\x11record_peer_trash\x18\xcc\x03 \x01(\v2\x11.roamfs.PeerTrashH\x00R\x0frecordPeerTrash\x12L\n" +
+	"\x13change_orphan_holds\x18\xea\x03 \x01(\v2\x19.roamfs.ChangeOrphanHoldsH\x00R\x11changeOrphanHoldsB\x06\n" +
 	"\x04kind\"8\n" +
 	"\x0fDropLoanBackups\x12%\n" +
 	"\x05loans\x18\x01 \x03(\v2\x0f.roamfs.PointerR\x05loans\"V\n" +
@@ -2364,7 +2453,7 @@ const file_state_proto_rawDesc = "" +
 	"\x0eUpdatePointers\x12\x1b\n" +
 	"\tpeer_site\x18\x01 \x01(\rR\bpeerSite\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
-	"\x05moves\x18\x03 \x03(\v2\x0f.roamfs.PointerR\x05moves\"\xf4\x01\n" +
+	"\x05moves\x18\x03 \x03(\v2\x0f.roamfs.PointerR\x05moves\"\xa6\x02\n" +
 	"\x14ChangeHolderRegistry\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12\x16\n" +
@@ -2372,8 +2461,13 @@ const file_state_proto_rawDesc = "" +
 	"\x12remaining_lease_ns\x18\x04 \x01(\x03H\x00R\x10remainingLeaseNs\x88\x01\x01\x121\n" +
 	"\x14changes_registration\x18\b \x01(\bR\x13changesRegistration\x12\x1d\n" +
 	"\n" +
-	"has_exited\x18\t \x01(\bR\thasExitedB\x15\n" +
-	"\x13_remaining_lease_ns\"h\n" +
+	"has_exited\x18\t \x01(\bR\thasExited\x120\n" +
+	"\x14holds_expiry_time_ns\x18\xea\x03 \x01(\x10R\x11holdsExpiryTimeNsB\x15\n" +
+	"\x13_remaining_lease_ns\"\x94\x01\n" +
+	"\x11ChangeOrphanHolds\x12(\n" +
+	"\x05added\x18\x01 \x03(\v2\x12.roamfs.OrphanHoldR\x05added\x12,\n" +
+	"\aremoved\x18\x02 \x03(\v2\x12.roamfs.OrphanHoldR\aremoved\x12'\n" +
+	"\x0freleased_mounts\x18\x03 \x03(\x06R\x0ereleasedMounts\"h\n" +
 	"\x0fSummarizeLeases\x12!\n" +
 	"\fends_earlier\x18\x01 \x01(\bR\vendsEarlier\x122\n" +
 	"\tsummaries\x18\x02 \x03(\v2\x14.roamfs.LeaseSummaryR\tsummaries\"<\n" +
@@ -2397,7 +2491,7 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_state_proto_goTypes = []any{
 	(*Command)(nil),              // 0: roamfs.Command
 	(*DropLoanBackups)(nil),      // 1: roamfs.DropLoanBackups
@@ -2423,102 +2517,107 @@ var file_state_proto_goTypes = []any{
 	(*TrimOutbox)(nil),           // 21: roamfs.TrimOutbox
 	(*UpdatePointers)(nil),       // 22: roamfs.UpdatePointers
 	(*ChangeHolderRegistry)(nil), // 23: roamfs.ChangeHolderRegistry
-	(*SummarizeLeases)(nil),      // 24: roamfs.SummarizeLeases
-	(*LeaseSummary)(nil),         // 25: roamfs.LeaseSummary
-	(*Pin)(nil),                  // 26: roamfs.Pin
-	(*Prepare)(nil),              // 27: roamfs.Prepare
-	(*Resolve)(nil),              // 28: roamfs.Resolve
-	(*TransactionID)(nil),        // 29: roamfs.TransactionID
-	(*Inode)(nil),                // 30: roamfs.Inode
-	(*RevokePin)(nil),            // 31: roamfs.RevokePin
-	(*StoredWorkingSet)(nil),     // 32: roamfs.StoredWorkingSet
-	(*Recover)(nil),              // 33: roamfs.Recover
-	(*EntryBatch)(nil),           // 34: roamfs.EntryBatch
-	(*EntryCopy)(nil),            // 35: roamfs.EntryCopy
-	(*DiscardTrash)(nil),         // 36: roamfs.DiscardTrash
-	(*PeerTrash)(nil),            // 37: roamfs.PeerTrash
-	(*Pointer)(nil),              // 38: roamfs.Pointer
-	(*MoveOrder)(nil),            // 39: roamfs.MoveOrder
-	(*Credentials)(nil),          // 40: roamfs.Credentials
-	(*BatchedChange)(nil),        // 41: roamfs.BatchedChange
-	(*Origin)(nil),               // 42: roamfs.Origin
-	(*FreezeTree)(nil),           // 43: roamfs.FreezeTree
-	(*Reference)(nil),            // 44: roamfs.Reference
-	(*Operation)(nil),            // 45: roamfs.Operation
-	(*Decision)(nil),             // 46: roamfs.Decision
-	(*Slice)(nil),                // 47: roamfs.Slice
-	(*Abandoned)(nil),            // 48: roamfs.Abandoned
-	(Code)(0),                    // 49: roamfs.Code
-	(*Extent)(nil),               // 50: roamfs.Extent
-	(*Speculation)(nil),          // 51: roamfs.Speculation
-	(*Entry)(nil),                // 52: roamfs.Entry
-	(*Deliver)(nil),              // 53: roamfs.Deliver
+	(*ChangeOrphanHolds)(nil),    // 24: roamfs.ChangeOrphanHolds
+	(*SummarizeLeases)(nil),      // 25: roamfs.SummarizeLeases
+	(*LeaseSummary)(nil),         // 26: roamfs.LeaseSummary
+	(*Pin)(nil),                  // 27: roamfs.Pin
+	(*Prepare)(nil),              // 28: roamfs.Prepare
+	(*Resolve)(nil),              // 29: roamfs.Resolve
+	(*TransactionID)(nil),        // 30: roamfs.TransactionID
+	(*Inode)(nil),                // 31: roamfs.Inode
+	(*RevokePin)(nil),            // 32: roamfs.RevokePin
+	(*StoredWorkingSet)(nil),     // 33: roamfs.StoredWorkingSet
+	(*Recover)(nil),              // 34: roamfs.Recover
+	(*EntryBatch)(nil),           // 35: roamfs.EntryBatch
+	(*EntryCopy)(nil),            // 36: roamfs.EntryCopy
+	(*DiscardTrash)(nil),         // 37: roamfs.DiscardTrash
+	(*PeerTrash)(nil),            // 38: roamfs.PeerTrash
+	(*Pointer)(nil),              // 39: roamfs.Pointer
+	(*MoveOrder)(nil),            // 40: roamfs.MoveOrder
+	(*Credentials)(nil),          // 41: roamfs.Credentials
+	(*BatchedChange)(nil),        // 42: roamfs.BatchedChange
+	(*Origin)(nil),               // 43: roamfs.Origin
+	(*FreezeTree)(nil),           // 44: roamfs.FreezeTree
+	(*Reference)(nil),            // 45: roamfs.Reference
+	(*Operation)(nil),            // 46: roamfs.Operation
+	(*Decision)(nil),             // 47: roamfs.Decision
+	(*Slice)(nil),                // 48: roamfs.Slice
+	(*Abandoned)(nil),            // 49: roamfs.Abandoned
+	(Code)(0),                    // 50: roamfs.Code
+	(*Extent)(nil),               // 51: roamfs.Extent
+	(*Speculation)(nil),          // 52: roamfs.Speculation
+	(*Entry)(nil),                // 53: roamfs.Entry
+	(*Deliver)(nil),              // 54: roamfs.Deliver
+	(*OrphanHold)(nil),           // 55: roamfs.OrphanHold
 }
 var file_state_proto_depIdxs = []int32{
 	10, // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
 	11, // 1: roamfs.Command.execute:type_name -> roamfs.Execute
-	27, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
-	28, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
-	29, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
+	28, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
+	29, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
+	30, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
 	17, // 5: roamfs.Command.release:type_name -> roamfs.Release
 	20, // 6: roamfs.Command.install:type_name -> roamfs.Install
 	21, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
 	22, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
 	23, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
-	24, // 10: roamfs.Command.summarize_leases:type_name -> roamfs.SummarizeLeases
-	30, // 11: roamfs.Command.store_pin:type_name -> roamfs.Inode
-	31, // 12: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
+	25, // 10: roamfs.Command.summarize_leases:type_name -> roamfs.SummarizeLeases
+	31, // 11: roamfs.Command.store_pin:type_name -> roamfs.Inode
+	32, // 12: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
 	8,  // 13: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
 	9,  // 14: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
-	32, // 15: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
+	33, // 15: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
 	4,  // 16: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
 	5,  // 17: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
 	6,  // 18: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
 	7,  // 19: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
-	33, // 20: roamfs.Command.recover:type_name -> roamfs.Recover
-	34, // 21: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
-	35, // 22: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
+	34, // 20: roamfs.Command.recover:type_name -> roamfs.Recover
+	35, // 21: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
+	36, // 22: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
 	1,  // 23: roamfs.Command.drop_loan_backups:type_name -> roamfs.DropLoanBackups
 	2,  // 24: roamfs.Command.set_move_orders:type_name -> roamfs.SetMoveOrders
 	3,  // 25: roamfs.Command.apply_changes:type_name -> roamfs.ApplyChanges
-	36, // 26: roamfs.Command.discard_trash:type_name -> roamfs.DiscardTrash
-	37, // 27: roamfs.Command.record_peer_trash:type_name -> roamfs.PeerTrash
-	38, // 28: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
-	39, // 29: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
-	40, // 30: roamfs.ApplyChanges.credentials:type_name -> roamfs.Credentials
-	41, // 31: roamfs.ApplyChanges.changes:type_name -> roamfs.BatchedChange
-	42, // 32: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	30, // 33: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	43, // 34: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	40, // 35: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	44, // 36: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	44, // 37: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	44, // 38: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	42, // 39: roamfs.Execute.origin:type_name -> roamfs.Origin
-	45, // 40: roamfs.Execute.operations:type_name -> roamfs.Operation
-	46, // 41: roamfs.Execute.decision:type_name -> roamfs.Decision
-	16, // 42: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	47, // 43: roamfs.SlicePage.slices:type_name -> roamfs.Slice
-	27, // 44: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	13, // 45: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	16, // 46: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	48, // 47: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	49, // 48: roamfs.Outcome.code:type_name -> roamfs.Code
-	18, // 49: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	50, // 50: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	19, // 51: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
-	51, // 52: roamfs.ReleaseCandidate.speculation:type_name -> roamfs.Speculation
-	52, // 53: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
-	53, // 54: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	38, // 55: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	25, // 56: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
-	30, // 57: roamfs.Pin.inode:type_name -> roamfs.Inode
-	30, // 58: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	37, // 26: roamfs.Command.discard_trash:type_name -> roamfs.DiscardTrash
+	38, // 27: roamfs.Command.record_peer_trash:type_name -> roamfs.PeerTrash
+	24, // 28: roamfs.Command.change_orphan_holds:type_name -> roamfs.ChangeOrphanHolds
+	39, // 29: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
+	40, // 30: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
+	41, // 31: roamfs.ApplyChanges.credentials:type_name -> roamfs.Credentials
+	42, // 32: roamfs.ApplyChanges.changes:type_name -> roamfs.BatchedChange
+	43, // 33: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	31, // 34: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	44, // 35: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	41, // 36: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	45, // 37: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	45, // 38: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	45, // 39: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	43, // 40: roamfs.Execute.origin:type_name -> roamfs.Origin
+	46, // 41: roamfs.Execute.operations:type_name -> roamfs.Operation
+	47, // 42: roamfs.Execute.decision:type_name -> roamfs.Decision
+	16, // 43: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	48, // 44: roamfs.SlicePage.slices:type_name -> roamfs.Slice
+	28, // 45: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	13, // 46: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	16, // 47: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	49, // 48: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	50, // 49: roamfs.Outcome.code:type_name -> roamfs.Code
+	18, // 50: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	51, // 51: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	19, // 52: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
+	52, // 53: roamfs.ReleaseCandidate.speculation:type_name -> roamfs.Speculation
+	53, // 54: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
+	54, // 55: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	39, // 56: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	55, // 57: roamfs.ChangeOrphanHolds.added:type_name -> roamfs.OrphanHold
+	55, // 58: roamfs.ChangeOrphanHolds.removed:type_name -> roamfs.OrphanHold
+	26, // 59: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
+	31, // 60: roamfs.Pin.inode:type_name -> roamfs.Inode
+	31, // 61: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2562,6 +2661,7 @@ func file_state_proto_init() {
 		(*Command_ApplyChanges)(nil),
 		(*Command_DiscardTrash)(nil),
 		(*Command_RecordPeerTrash)(nil),
+		(*Command_ChangeOrphanHolds)(nil),
 	}
 	file_state_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
@@ -2570,7 +2670,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

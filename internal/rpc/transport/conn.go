@@ -57,6 +57,9 @@ func (conn *Conn) IsEvicted() bool {
 // GetPeerSerial returns the serial number of the other end's certificate.
 func (conn *Conn) GetPeerSerial() string { return conn.serial }
 
+// GetPeerIssueTime returns when the other end's certificate was issued.
+func (conn *Conn) GetPeerIssueTime() time.Time { return conn.issueTime }
+
 // GetPeerHost returns the IP address of the other end.
 func (conn *Conn) GetPeerHost() string {
 	host, _, _ := net.SplitHostPort(conn.socket.RemoteAddr().String()) // A TCP address has a port.

@@ -40,6 +40,20 @@ func (node *Node) isEvicted(identity pki.Identity, issueTime time.Time) bool {
 	return isListed && identity.Role == pki.RoleMount && identity.Site == node.site && !issueTime.After(evictionTime)
 }
 
+// getMountCertificate is shard.Config.GetMountCertificate.
+func (node *Node) getMountCertificate(mount uint64) *pb.MountCertificate {
+	conn := node.router.mounts.getConn(mountRoute{mount, false})
+	if conn == nil || conn.HasNodeCertificate() || conn.GetPeerIdentity().Role != pki.RoleMount {
+		return nil
+	}
+	return &pb.MountCertificate{Name: conn.GetPeerIdentity().Name, IssueTimeNs: conn.GetPeerIssueTime().UnixNano()}
+}
+
+// isMountEvicted is shard.Config.IsEvicted.
+func (node *Node) isMountEvicted(certificate *pb.MountCertificate) bool {
+	return node.isEvicted(pki.Identity{Role: pki.RoleMount, Site: node.site, Name: certificate.Name}, time.Unix(0, certificate.IssueTimeNs))
+}
+
 // hasEvictionList reports whether the node's map is a committed one. The initial map is only if the site serves with it.
 func (node *Node) hasEvictionList() bool {
 	return node.watcher.GetMap().Version > 0 || node.admission.isServing() && node.confirmEvictions()

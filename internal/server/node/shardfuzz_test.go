@@ -85,7 +85,7 @@ func newFuzzWorld(t *testing.T, seed uint64) *fuzzWorld {
 			Logger: slog.New(slog.DiscardHandler), CacheBudget: &shard.CacheBudget{MaxBytes: 1 << 20},
 			ReportRollback: func(site uint32) { added.objectingSites |= 1 << site },
 			GetSiteName:    func(site uint32) string { return fmt.Sprint(site) }, GetSiteSilence: func(uint32) time.Duration { return 0 },
-			GetSendRate: func(uint32) int64 { return 1 << 20 },
+			GetSendRate: func(uint32) int64 { return 1 << 20 }, GetMountCertificate: func(uint64) *pb.MountCertificate { return nil },
 		}, added)
 		world.shards = append(world.shards, added)
 		t.Cleanup(added.leader.Stop)
