@@ -210,6 +210,12 @@ check_mutant hold-of-own-orphan RandomSilentMounts 'was deleted during the silen
 check_mutant hold-of-reported-orphan RandomSilentMounts 'was deleted during the silence' \
   protocol/shard/orphan_holds.go 'isQueried && !isHeld[index]' 'isQueried && !isHeld[index] && false'
 
+check_mutant commit-before-reply ReturnedRemoval 'has a name again' \
+  protocol/shard/decision_copy.go 'range decisions {' 'range decisions[:0] {'
+
+check_mutant new-ancestors-before-pin HasEitherPath 'has the ancestors' \
+  protocol/shard/pin_ancestors.go 'if len(previous) == 0 ||' 'if len(previous) >= 0 ||'
+
 check_mutant lock-revocation RandomLocks 'conflicts with' \
   protocol/shard/lockdelegation.go 'case isExclusive(lock):' 'case false:'
 

@@ -127,6 +127,7 @@ func (coordinator *coordinator) coordinateTransaction(run *execution, command *p
 	command.Decision = decision
 	result := coordinator.proposeCommand(&pb.Command{Kind: &pb.Command_Execute{Execute: command}})
 	if result.Code == pb.Code_CODE_OK && !result.IsDuplicate {
+		run.decision = decision
 		coordinator.scheduler.Go(func() { coordinator.completeTransaction(decision) })
 	} else {
 		coordinator.startAbort(decision)
@@ -166,8 +167,7 @@ func (coordinator *coordinator) resolveParticipants(decision *pb.Decision, isCom
 		if isCommitted {
 			resolve = coordinator.makeCommit(decision, part)
 		}
-		address := &pb.Address{Site: part.Site, Shard: fragment.GetShard(part.Fragment)}
-		if coordinator.rpc.callShard(address, &pb.Message{Body: &pb.Message_Resolve{Resolve: resolve}}).Code != pb.Code_CODE_OK && !coordinator.peers.isRemoved(part.Site) {
+		if coordinator.rpc.sendResolve(part.Site, resolve).Code != pb.Code_CODE_OK && !coordinator.peers.isRemoved(part.Site) {
 			isConfirmed = false
 		}
 	})

@@ -29,6 +29,8 @@ type execution struct {
 	changedPathSites uint32
 	// unlockedChecks are the CheckParent operations whose owners an earlier attempt has not reached.
 	unlockedChecks []*pb.Operation
+	// decision is set when the operations have been committed as a transaction.
+	decision *pb.Decision
 	// isAtomic makes operations without an origin one transaction.
 	isAtomic bool
 	// checkOrigin, if not nil, can fail local operations after all their waits.

@@ -114,9 +114,11 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 	if !mutation.IsTreeChange {
 		server.placer.followWrite(request.Fragment, mutation, result)
 	}
-	server.pinGrantor.waitForPinRenewals(run, result)
+	commit := server.executor.coordinator.replicateDecision(run, result, func() { server.pinGrantor.waitForPinRenewals(run, result) })
 	server.waitForLeaderLease()
-	return server.makeMutationReply(request, run, result)
+	reply := server.makeMutationReply(request, run, result)
+	reply.Resolve = commit
+	return reply
 }
 
 // planCurrentOperations is planOperations on the owned fragment id. It plans a rename for the file

@@ -7,6 +7,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -29,6 +30,8 @@ type intentResolver struct {
 	inDoubtTransactions map[uint64]*inDoubtTransaction
 	// draining has the directories with a listing that new intents would starve.
 	draining counterMap
+	// commitLocks is indexed by serial. It lets the copies of a commit share one log entry.
+	commitLocks task.MutexMap[uint64]
 }
 
 func newIntentResolver(term *termContext, peers *peerSet, rpc *rpcClient) *intentResolver {
@@ -48,6 +51,9 @@ func (resolver *intentResolver) serveResolve(resolve *pb.Resolve) *pb.Reply {
 
 // resolveIntent needs no recall: the leases in use ended before the prepare, and none is granted on an intent.
 func (resolver *intentResolver) resolveIntent(resolve *pb.Resolve) {
+	if resolve.GetSerial() != 0 {
+		defer resolver.commitLocks.Lock(resolver.scheduler, resolve.Serial)()
+	}
 	if resolve.GetTransaction() != nil && state.IndexIntent(resolver.view.GetIntents(resolve.Fragment), resolve.Transaction) >= 0 {
 		resolver.proposeCommand(&pb.Command{Kind: &pb.Command_Resolve{Resolve: resolve}})
 	}

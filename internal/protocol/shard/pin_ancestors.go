@@ -91,12 +91,31 @@ func (pins *pinHolder) acquirePin(directory uint64) (failure *pb.Reply) {
 	}
 	reply, _ := pins.locator.callOwner(&pb.Message{Fragment: directory, Body: &pb.Message_SetPin{SetPin: new(pb.SetPin)}})
 	if reply.Code == pb.Code_CODE_OK && len(reply.Grants) > 0 {
+		if failure := pins.pinNewAncestors(reply.Grants[0].Inode); failure != nil {
+			return failure
+		}
 		pins.proposeCommand(&pb.Command{Kind: &pb.Command_StorePin{StorePin: reply.Grants[0].Inode}})
 	}
 	if reply.Code == pb.Code_CODE_NOT_OWNER {
 		return nil
 	}
 	return getFailure(reply)
+}
+
+// pinNewAncestors pins the path to granted if its revoked pin has another parent. That pin keeps the previous path
+// until then, so a repair after the loss of the owner always finds one whole path.
+func (pins *pinHolder) pinNewAncestors(granted *pb.Inode) (failure *pb.Reply) {
+	previous := pins.view.GetPin(granted.Id).GetRevokedInode().GetLinks()
+	if len(previous) == 0 || len(granted.Links) == 0 || previous[0].Directory == granted.Links[0].Directory {
+		return nil
+	}
+	defer pins.ancestorWalks.Remove(granted.Id) // No child keeps the new pins yet, so the caller must walk again.
+	walk := pins.joinAncestorWalk(granted.Id, granted.Links[0].Directory)
+	// Only grants that have been revoked can form a cycle, and StorePin ignores those.
+	for walk.expiresAt == 0 && !pins.view.IsOwned(granted.Id) && pins.view.GetPin(granted.Id).GetRevokedPinClock() < granted.PinClock {
+		pins.scheduler.Wait(&walk.finished, pins.env.Now().Add(livenessPollInterval))
+	}
+	return walk.failure
 }
 
 // ensurePathsPinned pathPins directories, which may be in any shard, and returns those that succeeded.

@@ -176,6 +176,10 @@ func (proxy *siteCache) serveProxyMutation(request *pb.Message) *pb.Reply {
 	reply, site := proxy.locator.callOwner(&pb.Message{
 		Class: request.Class, Fragment: request.Fragment, ReceivedAtNs: int64(receivedAt), Body: &pb.Message_Mutation{Mutation: mutation},
 	})
+	if commit := reply.Resolve; commit != nil {
+		proxy.rpc.sendResolve(proxy.config.Site, commit)
+		reply.Resolve = nil
+	}
 	proxy.waitForLeaderLease()
 	proxy.cache.EndMutation(mutation, reply)
 	proxy.acceptReply(site, reply)

@@ -1157,7 +1157,7 @@ type Reply struct {
 	Descendants []*Grant `protobuf:"bytes,121,rep,name=descendants,proto3" json:"descendants,omitempty"`
 	// takeover answers a Move that has one.
 	Takeover *TakeoverResult `protobuf:"bytes,100,opt,name=takeover,proto3" json:"takeover,omitempty"`
-	// resolve answers QueryDecision.
+	// resolve answers QueryDecision. In the answer to a Mutation, it is a commit that the sender's site stores before it answers its mount.
 	Resolve       *Resolve     `protobuf:"bytes,150,opt,name=resolve,proto3" json:"resolve,omitempty"`
 	Trash         *TrashReply  `protobuf:"bytes,250,opt,name=trash,proto3" json:"trash,omitempty"`
 	Totals        *TotalsReply `protobuf:"bytes,280,opt,name=totals,proto3" json:"totals,omitempty"`
