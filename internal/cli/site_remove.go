@@ -87,7 +87,7 @@ func (change *membershipChange) recordRemoval(siteMask uint32, acceptsLoss bool)
 		return errors.New("nothing was removed, because the loss is unknown: repeat the command, with --accept-loss if the site is lost for good")
 	case lossCount > 0 && !acceptsLoss:
 		return errors.New(`nothing was removed. To keep the listed files, start the site, "move --wait" them to another site, ` +
-			`and copy the sealed trees with "seal --copy-at --wait". A trash lasts until its entries expire, and "trash restore" at another site copies one. To give them up, repeat the command with --accept-loss`)
+			`and copy the sealed trees with "seal --copy-at --wait". A trash lasts until its entries expire, and "trash restore" at another site copies one. An unlinked file lasts until it is closed. To give them up, repeat the command with --accept-loss`)
 	}
 	return client.RemoveSites(ctx, siteMask, block)
 }

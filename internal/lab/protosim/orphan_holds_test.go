@@ -2,6 +2,7 @@ package protosim
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"syscall"
@@ -137,3 +138,5 @@ func advanceWallClocks(site *site, duration time.Duration) {
 		node.wallOffset += duration
 	}
 }
+
+func (mount *mount) ListOpenFiles() []uint64 { return slices.Sorted(maps.Keys(mount.isOpen)) }

@@ -212,6 +212,7 @@ func (site *fakeSite) InvalidateFragments(fragments []uint64) {
 }
 
 func (site *fakeSite) InvalidateShard(uint32) { site.InvalidateFragments(nil) }
+func (*fakeSite) ListOpenFiles() []uint64     { return nil }
 func (*fakeSite) ListWritable() []uint64      { return nil }
 
 func (site *fakeSite) GetRecallWait(uint64) func() {

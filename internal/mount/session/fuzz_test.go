@@ -18,6 +18,7 @@ type nullHandler struct{}
 func (nullHandler) InvalidateFragments([]uint64)      {}
 func (nullHandler) GetRecallWait(uint64) func()       { return nil }
 func (nullHandler) InvalidateShard(uint32)            {}
+func (nullHandler) ListOpenFiles() []uint64           { return nil }
 func (nullHandler) ListWritable() []uint64            { return nil }
 func (nullHandler) ListReferenced([]uint64) []uint64  { return nil }
 func (nullHandler) WaitForCloses(uint64)              {}

@@ -26,3 +26,13 @@ func (handler sessionHandler) ListReferenced(orphans []uint64) (referenced []uin
 	}
 	return referenced
 }
+
+// ListOpenFiles implements session.Handler.
+func (handler sessionHandler) ListOpenFiles() (open []uint64) {
+	for _, state := range handler.volume.states.listStates() {
+		if handler.volume.states.isOpen(state) {
+			open = append(open, fragment.GetFragmentID(state.id))
+		}
+	}
+	return open
+}

@@ -35,6 +35,8 @@ type Handler interface {
 	ListReferenced(orphans []uint64) []uint64
 	// ListWritable returns the files that are open for writing.
 	ListWritable() []uint64
+	// ListOpenFiles returns the fragments that have an open file.
+	ListOpenFiles() []uint64
 	// RunMaintenance runs before each round of heartbeats. It must not block.
 	RunMaintenance()
 }
@@ -303,11 +305,16 @@ func (session *Session) Receive(sender Sender, message *pb.Message) {
 		session.getShardByNumber(message.From.GetShard()).receiveRecalls(sender.GetNode(), body.Recalls)
 	case *pb.Message_FindReferences:
 		session.env.Go(func() {
-			if body.FindReferences.GetListsWriters() {
-				session.sendAnswer(sender, message, &pb.Reply{Fragments: session.handler.ListWritable()})
-				return
+			reply := new(pb.Reply)
+			switch query := body.FindReferences; {
+			case query.GetListsWriters():
+				reply.Fragments = session.handler.ListWritable()
+			case query.GetListsOpenFiles():
+				reply.Fragments = slices.DeleteFunc(session.handler.ListOpenFiles(), func(id uint64) bool { return fragment.GetShard(id) != message.From.GetShard() })
+			default:
+				reply.Fragments = session.handler.ListReferenced(query.GetOrphans())
 			}
-			session.sendAnswer(sender, message, &pb.Reply{Fragments: session.handler.ListReferenced(body.FindReferences.GetOrphans())})
+			session.sendAnswer(sender, message, reply)
 		})
 	case *pb.Message_Probe:
 		if body.Probe.AwaitsCloses {

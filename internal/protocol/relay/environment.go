@@ -33,6 +33,7 @@ func (*environment) LogRefusal(uint64, uint32, string)      {}
 func (*environment) RequestRelease(_, _ uint64) uint64  { return 0 }
 func (*environment) WaitForCloses(uint64)               {}
 func (*environment) ListReferenced([]uint64) []uint64   { return nil }
+func (*environment) ListOpenFiles() []uint64            { return nil }
 func (*environment) ListWritable() []uint64             { return nil }
 func (*environment) GetRecallWait(uint64) (wait func()) { return nil }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,9 @@ const (
 func (registry *holderRegistry) serveFindReferences(query *pb.FindReferences) *pb.Reply {
 	if query.GetListsWriters() {
 		return registry.listLocalWriters()
+	}
+	if query.GetListsOpenFiles() {
+		return registry.listOpenFiles()
 	}
 	return registry.askMounts(registry.view.ListMounts(), query)
 }
@@ -110,9 +114,28 @@ func (registry *holderRegistry) unregisterMount(holder lease.Holder, isSilent bo
 
 // listLocalWriters returns the files that the mounts of this site have open for writing.
 func (registry *holderRegistry) listLocalWriters() *pb.Reply {
+	return registry.collectFileLists(&pb.FindReferences{ListsWriters: true})
+}
+
+// listOpenFiles answers FindReferences.lists_open_files. The holds stand for the silent mounts, and for references without a handle.
+func (registry *holderRegistry) listOpenFiles() *pb.Reply {
+	files := registry.collectFileLists(&pb.FindReferences{ListsOpenFiles: true}).Fragments
+	for _, hold := range registry.view.ListOrphanHolds(0, math.MaxUint64) {
+		if registry.isHoldInEffect(hold) {
+			files = append(files, hold.Orphan)
+		}
+	}
+	slices.Sort(files)
+	return &pb.Reply{Fragments: slices.DeleteFunc(slices.Compact(files), func(id uint64) bool { return len(registry.view.GetHeader(id).GetLinks()) > 0 })}
+}
+
+// collectFileLists joins the answers of the mounts of this site to template. It does not wait for a silent one.
+func (registry *holderRegistry) collectFileLists(template *pb.FindReferences) *pb.Reply {
 	reply, mounts := new(pb.Reply), registry.view.ListMounts()
 	registry.scheduler.RunAll(len(mounts), func(index int) {
-		query := &pb.Message{Body: &pb.Message_FindReferences{FindReferences: &pb.FindReferences{Mount: mounts[index], ListsWriters: true}}}
+		body := template.CloneVT()
+		body.Mount = mounts[index]
+		query := &pb.Message{Body: &pb.Message_FindReferences{FindReferences: body}}
 		files := registry.rpc.callMount(lease.Holder{Site: registry.config.Site, Mount: mounts[index]}, query, maxWriterQueryCount).GetFragments()
 		reply.Fragments = append(reply.Fragments, files...)
 	})

@@ -39,9 +39,11 @@ type FsckRead struct {
 	// manifest_extent, if present, asks instead for the bytes of that extent, from any site, in FsckPage.data.
 	ManifestExtent *Extent `protobuf:"bytes,12,opt,name=manifest_extent,json=manifestExtent,proto3" json:"manifest_extent,omitempty"`
 	// after_trash, if present, asks instead for FsckPage.trash, above that number.
-	AfterTrash    *uint64 `protobuf:"varint,250,opt,name=after_trash,json=afterTrash,proto3,oneof" json:"after_trash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterTrash *uint64 `protobuf:"varint,250,opt,name=after_trash,json=afterTrash,proto3,oneof" json:"after_trash,omitempty"`
+	// lists_open_files asks instead for FsckPage.open_files.
+	ListsOpenFiles bool `protobuf:"varint,490,opt,name=lists_open_files,json=listsOpenFiles,proto3" json:"lists_open_files,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FsckRead) Reset() {
@@ -123,6 +125,13 @@ func (x *FsckRead) GetAfterTrash() uint64 {
 	return 0
 }
 
+func (x *FsckRead) GetListsOpenFiles() bool {
+	if x != nil {
+		return x.ListsOpenFiles
+	}
+	return false
+}
+
 type FsckKey struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Fragment uint64                 `protobuf:"fixed64,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
@@ -201,7 +210,9 @@ type FsckPage struct {
 	// trash_sites answers after_trash too. It is the bit set of the other sites that have last announced entries in this shard.
 	TrashSites uint32 `protobuf:"fixed32,460,opt,name=trash_sites,json=trashSites,proto3" json:"trash_sites,omitempty"`
 	// last_scanned is the fragment at which a page of records with has_more ends. It need not have a record.
-	LastScanned   uint64 `protobuf:"fixed64,330,opt,name=last_scanned,json=lastScanned,proto3" json:"last_scanned,omitempty"`
+	LastScanned uint64 `protobuf:"fixed64,330,opt,name=last_scanned,json=lastScanned,proto3" json:"last_scanned,omitempty"`
+	// open_files has the answer to FindReferences.lists_open_files. It is empty before format version 5.
+	OpenFiles     []uint64 `protobuf:"fixed64,490,rep,packed,name=open_files,json=openFiles,proto3" json:"open_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +315,13 @@ func (x *FsckPage) GetLastScanned() uint64 {
 		return x.LastScanned
 	}
 	return 0
+}
+
+func (x *FsckPage) GetOpenFiles() []uint64 {
+	if x != nil {
+		return x.OpenFiles
+	}
+	return nil
 }
 
 // FsckTrashEntry is a TrashEntry of file. extents and damage are those of an FsckRecord.
@@ -828,7 +846,7 @@ const file_fsck_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fsck.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\n" +
-	"seal.proto\"\xcb\x02\n" +
+	"seal.proto\"\xf6\x02\n" +
 	"\bFsckRead\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\x04keys\x18\x02 \x03(\v2\x0f.roamfs.FsckKeyR\x04keys\x12%\n" +
@@ -839,13 +857,14 @@ const file_fsck_proto_rawDesc = "" +
 	"after_move\x18\v \x01(\x04H\x00R\tafterMove\x88\x01\x01\x127\n" +
 	"\x0fmanifest_extent\x18\f \x01(\v2\x0e.roamfs.ExtentR\x0emanifestExtent\x12%\n" +
 	"\vafter_trash\x18\xfa\x01 \x01(\x04H\x01R\n" +
-	"afterTrash\x88\x01\x01B\r\n" +
+	"afterTrash\x88\x01\x01\x12)\n" +
+	"\x10lists_open_files\x18\xea\x03 \x01(\bR\x0elistsOpenFilesB\r\n" +
 	"\v_after_moveB\x0e\n" +
 	"\f_after_trash\"f\n" +
 	"\aFsckKey\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12+\n" +
-	"\x11includes_manifest\x18\x03 \x01(\bR\x10includesManifest\"\xf7\x02\n" +
+	"\x11includes_manifest\x18\x03 \x01(\bR\x10includesManifest\"\x97\x03\n" +
 	"\bFsckPage\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.roamfs.FsckRecordR\arecords\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1a\n" +
@@ -860,7 +879,9 @@ const file_fsck_proto_rawDesc = "" +
 	"\x05trash\x18\xfa\x01 \x03(\v2\x16.roamfs.FsckTrashEntryR\x05trash\x12 \n" +
 	"\vtrash_sites\x18\xcc\x03 \x01(\aR\n" +
 	"trashSites\x12\"\n" +
-	"\flast_scanned\x18\xca\x02 \x01(\x06R\vlastScanned\"\xf2\x01\n" +
+	"\flast_scanned\x18\xca\x02 \x01(\x06R\vlastScanned\x12\x1e\n" +
+	"\n" +
+	"open_files\x18\xea\x03 \x03(\x06R\topenFiles\"\xf2\x01\n" +
 	"\x0eFsckTrashEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12(\n" +

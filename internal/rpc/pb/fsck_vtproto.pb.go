@@ -30,6 +30,7 @@ func (m *FsckRead) CloneVT() *FsckRead {
 	r.AfterFragment = m.AfterFragment
 	r.AfterReference = m.AfterReference.CloneVT()
 	r.ManifestExtent = m.ManifestExtent.CloneVT()
+	r.ListsOpenFiles = m.ListsOpenFiles
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*FsckKey, len(rhs))
 		for k, v := range rhs {
@@ -125,6 +126,11 @@ func (m *FsckPage) CloneVT() *FsckPage {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Trash = tmpContainer
+	}
+	if rhs := m.OpenFiles; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OpenFiles = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -334,6 +340,18 @@ func (m *FsckRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ListsOpenFiles {
+		i--
+		if m.ListsOpenFiles {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.AfterTrash != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AfterTrash))
 		i--
@@ -477,6 +495,17 @@ func (m *FsckPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OpenFiles) > 0 {
+		for iNdEx := len(m.OpenFiles) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OpenFiles[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OpenFiles)*8))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.TrashSites != 0 {
 		i -= 4
@@ -1117,6 +1146,9 @@ func (m *FsckRead) SizeVT() (n int) {
 	if m.AfterTrash != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AfterTrash))
 	}
+	if m.ListsOpenFiles {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1193,6 +1225,9 @@ func (m *FsckPage) SizeVT() (n int) {
 	}
 	if m.TrashSites != 0 {
 		n += 6
+	}
+	if len(m.OpenFiles) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OpenFiles)*8)) + len(m.OpenFiles)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1592,6 +1627,26 @@ func (m *FsckRead) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AfterTrash = &v
+		case 490:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsOpenFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsOpenFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2063,6 +2118,58 @@ func (m *FsckPage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TrashSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 490:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OpenFiles = append(m.OpenFiles, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OpenFiles) == 0 {
+					m.OpenFiles = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OpenFiles = append(m.OpenFiles, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenFiles", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3421,6 +3528,26 @@ func (m *FsckRead) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AfterTrash = &v
+		case 490:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsOpenFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsOpenFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3886,6 +4013,58 @@ func (m *FsckPage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TrashSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 490:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OpenFiles = append(m.OpenFiles, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OpenFiles) == 0 {
+					m.OpenFiles = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OpenFiles = append(m.OpenFiles, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenFiles", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4160,7 +4160,7 @@ type FindReferences struct {
 	ListsWriters bool `protobuf:"varint,3,opt,name=lists_writers,json=listsWriters,proto3" json:"lists_writers,omitempty"`
 	// drafts has those of orphans that get no OrphanHold, because they end with the call that makes them.
 	Drafts []uint64 `protobuf:"fixed64,490,rep,packed,name=drafts,proto3" json:"drafts,omitempty"`
-	// lists_open_files asks instead for all files of the shard that are open.
+	// lists_open_files asks instead for the fragments of the shard that are open or have an OrphanHold. A shard omits those that it owns with a name.
 	ListsOpenFiles bool `protobuf:"varint,491,opt,name=lists_open_files,json=listsOpenFiles,proto3" json:"lists_open_files,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

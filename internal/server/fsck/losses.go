@@ -28,6 +28,8 @@ const (
 	labelStored     reportLabel = "has bytes only at the site"
 	labelUnfinished reportLabel = "in a handoff or transaction"
 	labelInTrash    reportLabel = "in the trash of the site"
+	// labelOpenAt precedes the name of a site.
+	labelOpenAt reportLabel = "unlinked, but open at "
 )
 
 // lossSet has what the removal of some sites would lose. The mutex of the audit that adds to it guards it.
@@ -35,6 +37,8 @@ type lossSet struct {
 	// siteMask is the bit set of those sites, and earlierSites that of the sites which were removed before.
 	siteMask, earlierSites uint32
 	labels                 map[lookupKey]reportLabel
+	// openLabels has the label of each fragment that a mount of a remaining site has open.
+	openLabels map[uint64]reportLabel
 	// omittedCount counts the additions beyond maxListedLossCount in the last scan.
 	omittedCount int
 }
@@ -57,10 +61,14 @@ func ListLosses(ctx context.Context, client *admin.Client, sites []admin.SiteSta
 			recovery.skippedSites |= 1 << site.Number
 		}
 	}
+	if losses.openLabels, err = recovery.findOpenFiles(ctx, sites); err != nil {
+		return 0, err
+	}
 	if err := recovery.scanForLosses(ctx, losses); err != nil {
 		return 0, err
 	}
-	for _, label := range []reportLabel{labelOwned, labelStored, labelUnfinished} {
+	openLabels := slices.Compact(slices.Sorted(maps.Values(losses.openLabels)))
+	for _, label := range append([]reportLabel{labelOwned, labelStored, labelUnfinished}, openLabels...) {
 		names := slices.DeleteFunc(slices.Collect(maps.Keys(losses.labels)), func(name lookupKey) bool { return losses.labels[name] != label })
 		err = errors.Join(err, recovery.reportPaths(ctx, label, names, nil))
 	}
@@ -110,23 +118,67 @@ func (recovery *Recovery) addLostOwners(ctx context.Context, losses *lossSet, na
 			candidates[lookupKey{fragment: name.directory}] = name.directory
 		}
 	}
-	current, err := recovery.readFragments(ctx, slices.Collect(maps.Values(candidates)))
+	isLost, err := recovery.findLostFragments(ctx, slices.AppendSeq(slices.Collect(maps.Values(candidates)), maps.Keys(losses.openLabels)))
 	if err != nil {
 		return err
 	}
+	isNamed, hasLostDirectory := map[uint64]bool{}, false
 	for name, id := range candidates {
+		if isNamed[id] = true; isLost[id] {
+			losses.addNames(labelOwned, name)
+			hasLostDirectory = hasLostDirectory || fragment.IsDirectory(id)
+		}
+	}
+	for id, label := range losses.openLabels {
+		if isLost[id] && !isNamed[id] && !hasLostDirectory { // A listed directory may have its name.
+			losses.addNames(label, lookupKey{fragment: id})
+		}
+	}
+	return nil
+}
+
+// findLostFragments returns the set of those of ids that a site owns which was not scanned, and that have no complete copy.
+func (recovery *Recovery) findLostFragments(ctx context.Context, ids []uint64) (map[uint64]bool, error) {
+	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	current, err := recovery.readFragments(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	isLost := map[uint64]bool{}
+	for _, id := range ids {
 		if !current.isLost(lookupKey{fragment: id}) {
 			continue
 		}
 		hasCopy, err := recovery.hasCompleteCopy(ctx, current.getSites(id))
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if !hasCopy {
-			losses.addNames(labelOwned, name)
+		isLost[id] = !hasCopy
+	}
+	return isLost, nil
+}
+
+// findOpenFiles returns lossSet.openLabels.
+func (recovery *Recovery) findOpenFiles(ctx context.Context, sites []admin.SiteStatus) (map[uint64]reportLabel, error) {
+	labels := map[uint64]reportLabel{}
+	for _, site := range sites {
+		if recovery.removedSites&(1<<site.Number) != 0 {
+			continue
+		}
+		pages := make([]*pb.FsckPage, recovery.client.GetConfig().ShardCount)
+		if err := recovery.RunAll(len(pages), func(shard int) (err error) {
+			pages[shard], err = recovery.readShard(ctx, siteShard{site.Number, uint32(shard)}, &pb.FsckRead{ListsOpenFiles: true})
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		for _, page := range pages {
+			for _, id := range page.GetOpenFiles() {
+				labels[id] = labelOpenAt + reportLabel(site.Name)
+			}
 		}
 	}
-	return nil
+	return labels, nil
 }
 
 // hasCompleteCopy reports whether one of sites has a pin on a sealed root and all its extents, from which a repair
@@ -172,15 +224,18 @@ func (recovery *Recovery) countReferences(ctx context.Context, site uint32, root
 
 // addIfDependent adds the fragment of owner if the sites own it, store bytes of it, or coordinate a change of it. losses may be nil.
 func (losses *lossSet) addIfDependent(owner siteRecord) {
-	record := owner.record
-	isDeleted := len(record.Links) == 0 && record.Fragment != fragment.RootID
-	if losses == nil || isDeleted {
+	if losses == nil {
 		return
 	}
-	isOwned := losses.siteMask&(1<<owner.site) != 0
+	record, isOwned := owner.record, losses.siteMask&(1<<owner.site) != 0
+	isDeleted := len(record.Links) == 0 && record.Fragment != fragment.RootID
+	isReplaced := isOwned && record.IsRetired && len(record.Links) == 1 // A sealed tree has replaced its only name.
 	hasRemainingCopy := record.Seal.GetCompleteSites()&^(losses.siteMask|losses.earlierSites) != 0
 	switch {
-	case isOwned && record.IsRetired && len(record.Links) == 1: // A sealed tree has replaced its only name.
+	case isDeleted || isReplaced:
+		if label := losses.openLabels[record.Fragment]; label != "" && (isOwned || losses.losesBytes(record)) {
+			losses.addNames(label, lookupKey{fragment: record.Fragment})
+		}
 	case isOwned && !hasRemainingCopy:
 		losses.addNames(labelOwned, makeLinkNames(record.Fragment, record.Links)...)
 	case losses.losesBytes(record):

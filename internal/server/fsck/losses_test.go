@@ -6,6 +6,26 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+func TestLossesOfOpenOrphans(t *testing.T) {
+	const remainingSite, removedSite, orphan = 1, 2, 20
+	for name, test := range map[string]struct {
+		ownerSite, extentSite uint32
+		openFile              uint64
+		expectedCount         int
+	}{
+		"owned by the site":    {removedSite, remainingSite, orphan, 1},
+		"bytes at the site":    {remainingSite, removedSite, orphan, 1},
+		"nothing at the site":  {remainingSite, remainingSite, orphan, 0},
+		"another file is open": {removedSite, removedSite, orphan + 1, 0},
+	} {
+		losses := &lossSet{siteMask: 1 << removedSite, labels: map[lookupKey]reportLabel{}, openLabels: map[uint64]reportLabel{test.openFile: labelOpenAt}}
+		losses.addIfDependent(siteRecord{site: test.ownerSite, record: &pb.FsckRecord{Fragment: orphan, Extents: []*pb.Extent{{Site: test.extentSite}}}})
+		if len(losses.labels) != test.expectedCount {
+			t.Errorf("%s: the losses are %v, expected %d", name, losses.labels, test.expectedCount)
+		}
+	}
+}
+
 func TestLossesOfOwnedFragments(t *testing.T) {
 	const remainingSite, earlierSite, removedSite = 1, 2, 3
 	oneLink := []*pb.ParentLink{{Directory: 10, Name: []byte("first")}}

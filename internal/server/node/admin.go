@@ -130,6 +130,9 @@ func (node *Node) serveAdminRequest(ctx context.Context, request *pb.AdminReques
 		if manifestExtent := kind.ReadShard.GetManifestExtent(); manifestExtent != nil {
 			return node.readManifestExtent(ctx, manifestExtent)
 		}
+		if kind.ReadShard.GetListsOpenFiles() {
+			return node.listOpenFiles(ctx, kind.ReadShard.Shard)
+		}
 		if request.Node == 0 {
 			return node.callLeader(ctx, kind.ReadShard.GetShard(), request)
 		}
