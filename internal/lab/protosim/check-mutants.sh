@@ -216,6 +216,9 @@ check_mutant commit-before-reply ReturnedRemoval 'has a name again' \
 check_mutant new-ancestors-before-pin HasEitherPath 'has the ancestors' \
   protocol/shard/pin_ancestors.go 'if len(previous) == 0 ||' 'if len(previous) >= 0 ||'
 
+check_mutant search-for-restored-root CopyWithRevokedPin 'owned sealed-directory' \
+  protocol/shard/locate.go 'found && !mayBeRestored' 'found && (true || mayBeRestored)'
+
 check_mutant lock-revocation RandomLocks 'conflicts with' \
   protocol/shard/lockdelegation.go 'case isExclusive(lock):' 'case false:'
 

@@ -76,3 +76,23 @@ func TestRenamedDirectoryHasEitherPathAfterLossOfOwner(t *testing.T) {
 		return nil
 	})
 }
+
+// Site 3 keeps searching for the owner of its revoked pin, which must not fail the repair that makes site 2 that owner.
+func TestRepairRestoresCopyWithRevokedPin(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newSplitSource(sim)
+		owner := started.mounts[0]
+		owner.runTask(func() {
+			started.root = owner.sealTree(started.source, started.name, 1<<3)
+			owner.waitForCopies(started.root)
+		})
+		sim.waitForSettlement()
+		owner.startTask(func() { owner.renameEntry(started.name, subject{started.target, "oak"}, false) })
+		sim.waitUntil("the pin is revoked", time.Minute, func() bool { return sim.getSite(3).groups[0].view.GetPin(started.root).GetInode() == nil })
+		sim.destroySite(sim.getSite(1))
+		sim.model.sealedRoots = nil // Their checks assume that a root is at its home.
+		if sim.repairWithHook(func(time.Duration) {}); sim.findStored("library/oak").GetId() != started.root {
+			sim.reportViolation("the tree is not at its previous path")
+		}
+	})
+}

@@ -282,7 +282,9 @@ func (locator *locator) checkSearch(pointer *pb.Pointer, repairedSites uint32, p
 // hasSearchFailed reports whether every reachable peer has recently declined to own the fragment.
 func (locator *locator) hasSearchFailed(pointer *pb.Pointer, progress *search) bool {
 	now := locator.env.Now()
-	if known, found := locator.hints.Peek(pointer.Fragment); found && known.pointer.Epoch == pointer.Epoch && now.Sub(known.searchedAt) < searchValidity {
+	// A repair gives such a root a new owner, and at once has the sites with copies ask that for a pin.
+	mayBeRestored := fragment.IsSealed(pointer.Fragment) && locator.peers.isRemoved(pointer.Site) && !locator.peers.isRepaired(pointer.Site)
+	if known, found := locator.hints.Peek(pointer.Fragment); found && !mayBeRestored && known.pointer.Epoch == pointer.Epoch && now.Sub(known.searchedAt) < searchValidity {
 		return true
 	}
 	if slices.ContainsFunc(locator.peers.all, func(peer *peer) bool {
