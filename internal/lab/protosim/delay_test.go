@@ -181,7 +181,7 @@ func TestIntentOfReachableSiteDelaysNoRefusalForPin(t *testing.T) {
 		pinner.runTask(func() { pinner.createFragment(subject{started.source, "b"}, syscall.S_IFDIR) })
 		sim.waitForSettlement()
 		sim.network.isDropped = isTransactionDecision
-		renamer.runTask(func() { renamer.renameEntry(subject{started.source, "a"}, subject{started.target, "a"}, false) })
+		renamer.startCommittedRename(subject{started.source, "a"}, subject{started.target, "a"})
 		heal := sim.network.cutSite(pinner.site.number)
 		remover.checkDuration("the refusal", refusalLimit, func() { remover.removeEntry(subject{fragment.RootID, "source"}) })
 		sim.network.isDropped = nil

@@ -144,7 +144,7 @@ func TestOwnerSurvivesTheRemovalOfAWaitingReader(t *testing.T) {
 			return (message.GetResolve() != nil || message.GetReply().GetResolve() != nil) && message.To.Site == 1
 		}
 		renamer, reader := started.mounts[1], started.mounts[2]
-		renamer.runTask(func() { renamer.renameEntry(subject{started.source, "a"}, subject{started.target, "b"}, false) })
+		renamer.startCommittedRename(subject{started.source, "a"}, subject{started.target, "b"})
 		reader.startTask(func() { reader.lookUpEntry(subject{started.source, "a"}) })
 		sim.runFor(time.Second)
 		sim.destroySite(sim.getSite(3))

@@ -10,6 +10,15 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+// startCommittedRename returns when the coordinator has committed the rename. The call itself also waits for a participant.
+func (mount *mount) startCommittedRename(from, to subject) {
+	sim := mount.sim
+	mount.startTask(func() { mount.renameEntry(from, to, false) })
+	sim.waitUntil("the coordinator has committed", time.Minute, func() bool {
+		return len(sim.getSite(sim.findOwner(to.id)).getGroup(to.id).view.ListDecisions(1)) > 0
+	})
+}
+
 // Site 1 owns the directory and site 2 the file. The coordinator's first commits are lost, and its site right after the call.
 func TestReturnedRemovalSurvivesLossOfCoordinator(t *testing.T) {
 	for callerIndex := range 3 {
