@@ -25,6 +25,23 @@ The price is that a crashed mount delays all orphans of the shards that it used,
 The shard starts that wait when the mount's session expires, and again at a change of leader. Sites were at first asked in turn,
 and a new leader waited for the next orphan; after outages of several sites, orphans then remained for over 2 minutes. A shorter one would shorten the pause that a mount survives.
 
+## Silent mounts
+
+A suspended workstation is silent for hours, and machines of a farm vanish all the time. Nothing tells the two apart.
+
+| Option | Result |
+|---|---|
+| Wait a day instead of 90 s | Not built. Each vanished machine would stop all reclamation of its shards for a day. |
+| Keep all orphans that exist when the mount falls silent | Not built. Each vanished machine would keep 35 s of the whole shard's deletions. |
+| Record the holder in the inode | Not built. It needs no log entry for `O_TMPFILE`, but a report would change a leased inode across the WAN. |
+| Record holds at the mount's site | Built. That site already answers for its mounts, sees their unmounts and evictions, and needs no change when the orphan moves. |
+
+A hold is logged beside the removal of an open file, after an unnamed create, and when a report differs from the rows. An audit every 15 s
+removes those on files that have a name, such as a linked `O_TMPFILE`. The day is counted on the wall clock, so that changes of leader do not restart it.
+A draft gets no hold, because its call fails in a long silence anyway.
+
+A file that another mount removes during the silence, or up to 25 s before it, has no hold. Covering it would cost a log entry for each open.
+
 ## What the kernel reports
 
 The lookup count covers every kind of reference, but an unused dentry holds one too, and a remote unlink only expires

@@ -65,7 +65,7 @@ func TestSiteLossAtEachStepOfSnapshotWithCopy(t *testing.T) {
 
 // Site 2 seals that tree in place, with a copy at site 3. Until the copy is confirmed, the tree depends on its owner, site 1.
 func TestSiteLossAtEachStepOfSealInPlace(t *testing.T) {
-	runLossAtEachStep(t, 200, func(sim *simulation, step int, lost uint32) (isConfirmed bool) {
+	runLossAtEachStep(t, 230, func(sim *simulation, step int, lost uint32) (isConfirmed bool) {
 		started := newSplitSource(sim)
 		started.startSealWithCopy(started.name, &isConfirmed)
 		sim.runUntilStep(step, 3*time.Second)
