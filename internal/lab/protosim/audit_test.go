@@ -307,7 +307,6 @@ func (sim *simulation) checkRecovery() {
 	for len(sim.mounts) > 0 {
 		sim.mounts[0].crashProcess()
 	}
-	sim.evictsCrashedMounts = true
 	sim.waitForNoError(quiescenceTimeout, func() error {
 		if err := errors.Join(sim.findPendingWork(), sim.findUnpinnedAncestor()); err != nil {
 			return err

@@ -18,7 +18,7 @@ func getMountCertificate(mount uint64) *pb.MountCertificate {
 }
 
 func (sim *simulation) isEvicted(certificate *pb.MountCertificate) bool {
-	return sim.evictsCrashedMounts && !slices.ContainsFunc(sim.mounts, func(live *mount) bool { return fmt.Sprint(live.id) == certificate.Name })
+	return !sim.defersEvictions && !slices.ContainsFunc(sim.mounts, func(live *mount) bool { return fmt.Sprint(live.id) == certificate.Name })
 }
 
 // getOpenFile returns the Mutation.open_file for the removal of entry.
@@ -69,7 +69,7 @@ func TestRandomSilentMountsKeepHeldOrphans(t *testing.T) {
 		},
 		func(user *mount) {
 			user.crashProcess()
-			user.sim.evictsCrashedMounts = true
+			user.sim.defersEvictions = false
 		},
 		func(user *mount) {
 			user.crashProcess()
@@ -83,7 +83,7 @@ func TestRandomSilentMountsKeepHeldOrphans(t *testing.T) {
 			user, other := sim.startMount(1, largeCacheBytes), sim.startMount(drawElement(sim, sim.sites).number, largeCacheBytes)
 			directory, unheld := other.createPopulated("shot")
 			orphans := sim.createHeldOrphans(user, other, directory)
-			user.isIsolated = true
+			user.isIsolated, sim.defersEvictions = true, true
 			other.runTask(func() { other.removeEntry(subject{directory, "a"}) })
 			for range 3 {
 				crashSite(user.site)()

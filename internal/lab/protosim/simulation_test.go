@@ -55,8 +55,8 @@ type simulation struct {
 	paging shard.PagingLimits
 	// forbidsErrors makes every refusal and every fence a violation.
 	forbidsErrors bool
-	// evictsCrashedMounts ends the holds of the mounts that have crashed without a report.
-	evictsCrashedMounts bool
+	// defersEvictions keeps the holds of crashed mounts, which otherwise count as evicted.
+	defersEvictions bool
 	// partitionTime, if not 0, is the start of the only cut, during which refusalLimit applies.
 	partitionTime time.Duration
 
