@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A node that applies a varied log of an earlier program after the upgrade gets the same rows as the nodes that applied it before.
 
-$ROAMFS_PREVIOUS is the earlier program, of format 3 or 4. One node of each site is down while it runs.
-With --repair, $ROAMFS_BASELINE, the program of commit e8c9515e, runs in between and makes the replicas diverge. `fsck --repair` must then succeed.
+The earlier program is $ROAMFS_FORMAT_3, or $ROAMFS_FORMAT_4 with --format-4. One node of each site is down while it runs.
+With --repair, $ROAMFS_FORMAT_4, the program of commit e8c9515e, runs in between and makes the replicas diverge. `fsck --repair` must then succeed.
 """
 import fcntl
 import os
@@ -67,7 +67,7 @@ def check_upgrade(simulation):
         change_tree(f"{vancouver}/{index}")
     time.sleep(2)
     if "--repair" in sys.argv:
-        restart_with(os.environ["ROAMFS_BASELINE"])
+        restart_with(os.environ["ROAMFS_FORMAT_4"])
     restart_with(CURRENT_PROGRAM)
     if "--repair" in sys.argv:
         report_result("exit status of fsck before the repair", list_findings()[0], 1)
@@ -76,5 +76,5 @@ def check_upgrade(simulation):
     report_result("exit status and findings of fsck", list_findings(), (0, []))
 
 
-backup_common.PROGRAM = os.environ["ROAMFS_PREVIOUS"]
+backup_common.PROGRAM = os.environ["ROAMFS_FORMAT_4" if "--format-4" in sys.argv else "ROAMFS_FORMAT_3"]
 run_script(check_upgrade, "--sites", 2, "--shards", 4)
