@@ -38,7 +38,7 @@ func (store *Store) attachDisks() error {
 	for _, directory := range store.config.Disks {
 		store.slots = append(store.slots, &diskSlot{directory: directory})
 	}
-	if err := errors.Join(store.addMissingMountDepths(), store.attachInternalDisk()); err != nil {
+	if err := store.attachInternalDisk(); err != nil {
 		return err
 	}
 	for _, slot := range store.slots {

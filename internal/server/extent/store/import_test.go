@@ -149,6 +149,27 @@ func TestEmptyMountPointIsNoDisk(t *testing.T) {
 	test.requireProblem(1, "")
 }
 
+func TestDiskWithoutRecordedMountDepthIsReplaced(t *testing.T) {
+	t.Parallel()
+	test, rootDirectory := startDiskTest(t), t.TempDir()
+	mountPoint := filepath.Join(rootDirectory, "disk")
+	directory := filepath.Join(mountPoint, "roamfs", "extents")
+	test.restartStore(func() error {
+		test.config.FileSystem, test.config.DiskFileSystem = mountTable{test.config.FileSystem}, mountTable{test.config.DiskFileSystem}
+		test.config.Disks = append(test.config.Disks, directory)
+		return mountDisk(mountPoint)
+	})
+	test.requireProblem(3, "")
+	requireError(t, test.updateIndex(func(update *indexUpdate) { update.DeleteRow(makeMountDepthKey(directory)) }), nil)
+	test.restartStore(func() error { return os.RemoveAll(mountPoint) })
+	if test.isOnRootFileSystem(rootDirectory) {
+		test.requireProblem(3, "no file system is mounted at")
+	}
+	requireError(t, mountDisk(mountPoint), nil)
+	test.maintainDisks()
+	test.requireProblem(3, "")
+}
+
 func TestUnmountedTargetOfFstabIsNoDisk(t *testing.T) {
 	t.Parallel()
 	test, mountPoint := startDiskTest(t), filepath.Join(t.TempDir(), "new disk")

@@ -16,9 +16,6 @@ import (
 // The mount depth of a directory is the number of levels by which it is below the root of its file system. Without its disk,
 // a mount point belongs to the file system above it, so each directory in it has a greater depth than before.
 
-// mountPointDepth is that of a disk whose parent is a mount point.
-const mountPointDepth = 1
-
 func makeMountDepthKey(directory string) []byte {
 	return append([]byte{prefixMountDepth}, directory...)
 }
@@ -39,17 +36,6 @@ func (store *Store) measureMountDepth(directory string) (rows.Number, error) {
 	}
 }
 
-// addMissingMountDepths gives a depth to the paths at which only a program before format 5 has attached a disk.
-func (store *Store) addMissingMountDepths() error {
-	return store.updateIndex(func(update *indexUpdate) {
-		for _, row := range store.getDiskRows() {
-			if key := makeMountDepthKey(row.Directory); !row.IsOnRootFileSystem && !update.GetRow(key, new(rows.Number)) {
-				update.SetRow(key, rows.Number(mountPointDepth))
-			}
-		}
-	})
-}
-
 // checkMounted fails if directory is in a mount point that lacks its disk, by the last disk at this path or by the fstab file.
 func (store *Store) checkMounted(directory string) error {
 	depth, err := store.measureMountDepth(directory)
@@ -64,6 +50,12 @@ func (store *Store) checkMounted(directory string) error {
 	if isKnown && depth > previousDepth {
 		return fmt.Errorf("no file system is mounted at %q, unlike with the previous disk at this path: mount a disk there",
 			filepath.Join(directory, strings.Repeat("../", int(previousDepth))))
+	}
+	// A program before format 5 has recorded no depth.
+	for _, row := range store.getDiskRows() {
+		if !isKnown && row.Directory == directory && !row.IsOnRootFileSystem && store.isOnRootFileSystem(directory) {
+			return fmt.Errorf("no file system is mounted at %q or above it, unlike with the previous disk at this path: mount a disk there", filepath.Dir(directory))
+		}
 	}
 	return checkFstab(cmp.Or(store.config.FstabPath, "/etc/fstab"), directory)
 }
