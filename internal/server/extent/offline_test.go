@@ -58,6 +58,25 @@ func TestCatchUpWaitsForOfflineDisks(t *testing.T) {
 	}
 }
 
+func TestRepeatedCatchUpWaitsForOfflineDisks(t *testing.T) {
+	t.Parallel()
+	site := startCluster(t, 1, useSeparateDisk).sites[1]
+	extent, learner := site.putExtent(100), site.getService(4)
+	group := learner.getGroup(extent.claim.Extent)
+	mountDisk := site.nodes[1].unmountDisk()
+	site.nodes[2].unmountDisk()
+	site.nodes[3].unmountDisk()
+	site.setReplicas(&pb.ExtentReplicaSet{Version: 1, Voters: []uint32{1, 2, 3}, Learners: []uint32{4}})
+	requireError(t, learner.copyGroup(t.Context(), group), nil)
+	site.setReplicas(&pb.ExtentReplicaSet{Version: 2, Voters: []uint32{1, 2, 3}})
+	requireError(t, learner.repairReplica(t.Context(), extent.claim, pb.ExtentVerdict_EXTENT_VERDICT_KEEP), nil)
+	site.setReplicas(&pb.ExtentReplicaSet{Version: 3, Voters: []uint32{1, 2, 3}, Learners: []uint32{4}})
+	requireBlockedCatchUp(t, learner, group)
+	mountDisk()
+	requireError(t, learner.CatchUp(t.Context(), group), nil)
+	requireEqual(t, "the learner has the extent", site.nodes[4].hasReplicas(extent), true)
+}
+
 func TestCatchUpWaitsForTheDisksOfVotersWithoutAnIndex(t *testing.T) {
 	t.Parallel()
 	site := startCluster(t, 1, useSeparateDisk).sites[1]

@@ -195,7 +195,11 @@ func (service *Service) repairQueuedReplicas(ctx context.Context) (firstErr erro
 func (service *Service) repairReplica(ctx context.Context, claim *pb.ExtentClaim, verdict pb.ExtentVerdict) error {
 	id, extent := block.GetID(claim.Extent), claim.Extent.CloneVT()
 	extent.Site = service.config.Site
-	if !store.IsRelease(verdict) && extentrpc.IsMember(service.client.GetReplicas(extent), service.config.Node) {
+	if !store.IsRelease(verdict) {
+		if !extentrpc.IsMember(service.client.GetReplicas(extent), service.config.Node) {
+			service.lag.lostExtents.Delete(id)
+			return service.dropQueuedRepair(service.getGroup(extent), id)
+		}
 		err := service.restoreReplica(claim, func(run block.Run) error {
 			// The replicas of a failed disk must not take the space of saves. The site map moves extent groups away instead.
 			if service.store.IsOffline(id) {

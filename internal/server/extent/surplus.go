@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
@@ -66,6 +67,21 @@ func (drops *dropTracker) runUnlessDropped(group uint32, dropCount uint64, updat
 func (service *Service) beginDrop(group uint32) (bool, error) {
 	service.drops.mutex.Lock()
 	defer service.drops.mutex.Unlock()
+	return service.beginDropLocked(group)
+}
+
+// dropQueuedRepair removes id from the repair queue if the node is still outside the set of group. That is a drop too,
+// because a cursor may have passed the extent.
+func (service *Service) dropQueuedRepair(group uint32, id block.ID) error {
+	service.drops.mutex.Lock()
+	defer service.drops.mutex.Unlock()
+	if mayDrop, err := service.beginDropLocked(group); !mayDrop {
+		return err
+	}
+	return service.store.FinishRepair(id)
+}
+
+func (service *Service) beginDropLocked(group uint32) (bool, error) {
 	if set := service.config.Shards.GetReplicas(group); len(set.Voters) == 0 || extentrpc.IsMember(set, service.config.Node) {
 		return false, nil
 	}
