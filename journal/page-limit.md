@@ -36,6 +36,7 @@ The first version let that time exceed 1 s. In `mountsim`, reads then waited for
 
 ## Cost
 
-- A mapped working set above 3 GiB outside sealed trees is read again from the mount's block cache or the site's nodes. The kernel reports no use of a page, so that can hit hot ones. Its speed was not measured.
+- A mapped working set above 3 GiB outside sealed trees is read again from the mount's block cache or the site's nodes. The kernel reports no use of a page, so that can hit hot ones.
+  On an idle 32-core machine (three alternating runs), a second pass over a mapping of 6 GiB took 11.9 s (11.7 to 13.3) instead of 0.027 s (0.021 to 0.041), as long as the first. With 2 GiB it took 0.01 s before and after.
 - Near the limit, files with pages lose them when a renewal is 1 s late instead of 2 s.
 - The bound still assumes that the machine drops 3 GiB in 1.3 s.

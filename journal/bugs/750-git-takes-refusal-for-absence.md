@@ -63,3 +63,4 @@ Three refusals were added: of `refs/stash` in `git stash`, of an entry of `refs`
 
 **A regression**, found by the independent tester of this change (a model). The kernel discards `SIGTERM` for the first process of a PID namespace, which no signal mask shows, so `docker run IMAGE git clean` deleted files again.
 Such a process now gets `SIGKILL` (`TestGitIsKilledAsTheFirstProcessOfAContainer`, `finds/clients/git_as_container_init_survives_termination`).
+The same tester found that a refused search for `.git` ended commands that use no repository, such as `git config --global`. Those are exempt (`finds/clients/git_without_repository_is_terminated_in_cut`).

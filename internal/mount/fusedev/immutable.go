@@ -1,11 +1,13 @@
 package fusedev
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -21,6 +23,9 @@ func ProtectMountPoint(mountPoint string) error {
 	}
 	if mounts, err := listMounts(mountPoint); err != nil || len(mounts) > 0 {
 		return err
+	}
+	if isMounted, err := mountinfo.Mounted(mountPoint); err != nil || isMounted {
+		return cmp.Or(err, fmt.Errorf("another file system is mounted at %q", mountPoint))
 	}
 	directory, err := os.OpenFile(mountPoint, os.O_RDONLY|unix.O_DIRECTORY, 0)
 	if err != nil {

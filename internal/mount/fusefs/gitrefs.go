@@ -147,6 +147,18 @@ func (fs *fileSystem) isInRefListing(request request) bool {
 // discoveryPattern matches the paths by which Git searches for its repository. After an error, it would use the enclosing one.
 var discoveryPattern = regexp.MustCompile(`^/(.*/)?\.git(/(HEAD|commondir|objects|refs))?$`)
 
+// ignoresRepository reports whether Git searches for a repository, but does not act on the one that it finds.
+func ignoresRepository(command string, arguments []string) bool {
+	hasOption := func(options ...string) bool {
+		return slices.ContainsFunc(arguments, func(argument string) bool {
+			name, _, _ := strings.Cut(argument, "=")
+			return slices.Contains(options, name)
+		})
+	}
+	return command == "worktree" || command == "ls-remote" || command == "diff" && hasOption("--no-index") ||
+		command == "config" && hasOption("--global", "--system", "--file", "-f")
+}
+
 // isTakenForAbsence reports whether the refusal of path misleads the Git command as that of a listing does.
 func isTakenForAbsence(arguments []string, path string) bool {
 	switch command := parseGitCommand(arguments); {
@@ -155,7 +167,7 @@ func isTakenForAbsence(arguments []string, path string) bool {
 	case command == "stash" && strings.HasSuffix(path, "logs/refs/stash"): // It would delete the earlier stashes.
 	case command == "stash" && strings.HasSuffix(path, "refs/stash") && !slices.Contains(arguments, "create"): // It would find no stash.
 	default:
-		return command != "worktree" && discoveryPattern.MatchString(path)
+		return !ignoresRepository(command, arguments) && discoveryPattern.MatchString(path)
 	}
 	return true
 }

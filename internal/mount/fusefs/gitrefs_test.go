@@ -45,6 +45,25 @@ func TestGitIsTerminatedAtMisleadingRefusal(t *testing.T) {
 	}
 }
 
+func TestGitCleanCannotRemoveAfterRefusal(t *testing.T) {
+	mount := startMount(t)
+	for name, test := range map[string]struct {
+		program, script string
+		isRefused       bool
+	}{
+		"after a refusal":    {"git-clean", "stat '" + refusedName + "'", true},
+		"without a refusal":  {"git-clean", "", false},
+		"by another command": {"git-commit", "stat '" + refusedName + "'", false},
+	} {
+		mount.addFile(name, "content")
+		command := exec.Command(copyExecutable(t, "perl", test.program), "-e", test.script+"; unlink '"+name+"' or exit 1")
+		command.Dir = mount.root
+		if err := command.Run(); (err != nil) != test.isRefused {
+			t.Errorf("the removal %s returned %v, expected an error: %t", name, err, test.isRefused)
+		}
+	}
+}
+
 func TestGitIsKilledAsTheFirstProcessOfAContainer(t *testing.T) {
 	mount := startMountForOtherUser(t) // Only root can create a PID namespace.
 	command := exec.Command(copyExecutable(t, "bash", "git-clean"), "-c", refusedCommand+"; exit 0")
@@ -84,6 +103,17 @@ func TestGitCommandsThatOmitTags(t *testing.T) {
 	} {
 		if actual := omitsRefsEntry(strings.Split(arguments, " "), "tags"); actual != expected {
 			t.Errorf("omitsRefsEntry(%q, tags) = %t, expected %t", arguments, actual, expected)
+		}
+	}
+}
+
+func TestRefusedSearchMisleadsOnlyCommandsThatUseTheRepository(t *testing.T) {
+	for arguments, expected := range map[string]bool{
+		"git reset --hard": true, "git config user.name": true, "git diff": true,
+		"git config --global user.name": false, "git config --file=a b.c": false, "git diff --no-index a b": false, "git ls-remote tools": false,
+	} {
+		if actual := isTakenForAbsence(strings.Split(arguments, " "), "/show/.git"); actual != expected {
+			t.Errorf("isTakenForAbsence(%q) = %t, expected %t", arguments, actual, expected)
 		}
 	}
 }
