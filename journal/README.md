@@ -132,6 +132,13 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Whole dirty pages, without copies](whole-dirty-pages.md)
 - [Working sets and one predictor](working-sets.md)
 - [The write path](write-path.md)
+- [A limit for the pages of open files](page-limit.md)
+- [Scheduled snapshots under faults](partial-snapshots.md)
+- [What a restore may add to an existing tree](restore-conflicts.md)
+- [Share modes as locks](share-modes.md)
+- [What a restore from the trash lacks](trash-restore.md)
+- [The trash and free space](trash-space.md)
+- [An unlock saves what its lock protected](unlock-saves-stores.md)
 
 ## Bugs
 
@@ -439,3 +446,75 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Bug 771: a node without its segment files counted as healthy (fixed)](bugs/771-missing-segments.md)
 - [Bug 772: `restore` left its staging directory after SIGHUP or SIGPIPE](bugs/772-restore-staging-after-signal.md)
 - [Bug 773: four statements in the documents were false or incomplete](bugs/773-statements-about-space-and-upgrades.md)
+- [Bug 311: the dirty pages of a paused mount outlasted their lease](bugs/311-dirty-pages-of-a-paused-mount.md)
+- [545: restored bytes counted as free](bugs/545-restored-bytes-count-as-free.md)
+- [Bug 780: a restart without root uncovered the local directory](bugs/780-restart-without-root.md)
+- [801: the import deleted intact replicas](bugs/801-import-deletes-replicas.md)
+- [802: extent groups left offline disks without their data](bugs/802-offline-replicas-abandoned.md)
+- [803: an empty mount point became a disk](bugs/803-empty-mount-point.md)
+- [804: a stalled disk stopped the other disks](bugs/804-stalled-disk.md)
+- [805: added disks gave no space](bugs/805-added-disks-give-no-space.md)
+- [806: the upgrade from format 3 made replicas diverge](bugs/806-upgrade-diverges.md)
+- [810: a failed disk emptied the trash](bugs/810-failed-disk-empties-trash.md)
+- [811: the trash blocked rebuilds and drains](bugs/811-trash-blocks-rebuild.md)
+- [812: the trash filled the metadata disk](bugs/812-trash-fills-metadata-disk.md)
+- [813: a file that was removed during its move took space at both sites](bugs/813-remote-trash-takes-space.md)
+- [814: a create did not wait for the discard](bugs/814-create-skips-trash-wait.md)
+- [815: waiting orphans delayed other deletions](bugs/815-waiting-orphans-delay-deletions.md)
+- [816: one user emptied all users' trash](bugs/816-one-user-empties-trash.md)
+- [817: retiring a site deleted its trash](bugs/817-retired-site-loses-trash.md)
+- [818: the removal of hard links stalled a shard](bugs/818-hard-links-stall-shard.md)
+- [819: a restored journal undid a commit](bugs/819-restored-journal-undoes-commit.md)
+- [820: a restore put private files into an open directory](bugs/820-restore-exposes-private-files.md)
+- [821: the restore of a partly discarded tree succeeded](bugs/821-partial-restore-succeeds.md)
+- [822: a restore took two processes for one](bugs/822-equal-process-ids.md)
+- [830: a recovery restored a partial snapshot, and the whole ones expired](bugs/830-recovery-expires-whole-snapshots.md)
+- [831: a restore brought back an old journal](bugs/831-restore-undoes-commits.md)
+- [832: one snapshot that did not fit ended a policy's copies](bugs/832-oversized-snapshot-ends-copies.md)
+- [833: two busy trees stopped all snapshots of a node](bugs/833-busy-trees-stop-snapshots.md)
+- [834: one unreadable or unreachable part stopped a tree's snapshots](bugs/834-one-file-stops-snapshots.md)
+- [835: a scheduled snapshot admitted users whom the tree excluded](bugs/835-snapshot-admits-excluded-users.md)
+- [836: a restore failed after five minutes](bugs/836-restore-times-out.md)
+- [839: with root squash, a user could not restore their own file](bugs/839-restore-fails-with-root-squash.md)
+- [840: a killed restore left a directory that `rm` could not delete](bugs/840-killed-restore-leaves-sealed-tree.md)
+- [841: snapshots omitted names silently](bugs/841-snapshot-omits-similar-names.md)
+- [843: a site's loss undid a removal, and moved a tree to /lost+found](bugs/843-site-loss-undoes-removal.md)
+- [844: the default policy could not meet a recovery point of 15 minutes](bugs/844-default-interval-misses-target.md)
+- [Bug 845: the dashboard showed "healthy" while files were unreadable](bugs/845-health-in-each-view.md)
+- [Bugs 850 and 855: a command resolved another tree than the caller's kernel](bugs/850-relative-paths.md)
+- [Bug 851: `chmod -R` and `chown -R` skipped renamed entries, and exited with 0](bugs/851-tree-commands-beside-renames.md)
+- [Bug 852: a new directory inherited a revoked default ACL](bugs/852-outdated-inheritance.md)
+- [Bug 853: a node with an empty disk served an evicted certificate](bugs/853-eviction-after-start.md)
+- [Bug 854: set-ID bits were cleared or kept by the wrong user's rights](bugs/854-set-id-bits.md)
+- [Bug 856: long paths made a tree command hang, and took gigabytes](bugs/856-long-paths-in-tree-commands.md)
+- [Bug 858: a killed `roamfs rm -r` went on removing after its exit](bugs/858-killed-tree-command.md)
+- [Bug 860: a quota emptied an overwritten file, and refused truncations](bugs/860-quota-and-truncation.md)
+- [Bug 861: renames, links and snapshots bypassed a quota](bugs/861-quota-bypass.md)
+- [862: a user's seal and unseal removed root's quotas](bugs/862-sealing-removes-quota.md)
+- [863: scheduled snapshots used up a quota](bugs/863-snapshots-use-up-quota.md)
+- [Bug 864: sparse files overflowed `usage`](bugs/864-usage-overflow.md)
+- [Bug 870: after a takeover, `close` reported success for lost writes](bugs/870-close-after-takeover.md)
+- [Bug 871: a `subdir` mount served the old tree after `seal` or `unseal`](bugs/871-replaced-subdirectory.md)
+- [Bug 872: a large mapping returned old bytes](bugs/872-stale-large-mappings.md)
+- [Bug 873: SQLite in WAL mode lost a confirmed commit with its mount](bugs/873-wal-commit-lost.md)
+- [Bug 874: `copy_file_range` and `sendfile` read past a lost lock](bugs/874-copy-past-lost-lock.md)
+- [Bug 875, in part: saves went to the local disk while systemd restarted a mount of /etc/fstab](bugs/875-fstab-restart.md)
+- [Bugs 878 and 879: a takeover succeeded without nodes, and ignored `--read-ahead-kib`](bugs/878-takeover-without-nodes.md)
+- [Bug 882: with `--on-unreachable=wait`, an evicted mount blocked its calls and `umount`](bugs/882-evicted-mount-waits.md)
+- [Bug 883, open: syncfs returns before it has saved](bugs/883-syncfs-saves-nothing.md)
+- [Bug 884: a share mode held at one Samba server only](bugs/884-samba-share-modes.md)
+- [Bug 885, open: two mounts both get an exclusive lock on a directory](bugs/885-directory-locks.md)
+- [886: a silent mount lost its open, unlinked files](bugs/886-silent-mount-loses-unlinked-files.md)
+- [895: the audit of a much-copied extent stalled its shard](bugs/895-audit-of-many-references.md)
+- [Bug 910: an SMB session served the old tree after a seal of its share](bugs/910-samba-replaced-share-root.md)
+- [Bug 911: on a waiting mount, an SMB listing of the site's own directory waited for the heal](bugs/911-samba-own-listing-waits.md)
+- [Bug 913: in a cut, a query for one name closed the SMB connection](bugs/913-samba-name-query-in-cut.md)
+- [920: a seal hid the earlier trash entries below it](bugs/920-seal-hides-trash.md)
+- [921: a restore took an older version after a clock's step](bugs/921-trash-order-follows-clocks.md)
+- [Bug 922: `usage` reported a growing age after a seal](bugs/922-usage-age-after-seal.md)
+- [Bug 923: a cut just after a move counted the moved files twice](bugs/923-quota-in-cut-after-move.md)
+- [Bug 930: a tree command failed when one link or node failed](bugs/930-tree-command-in-short-silence.md)
+- [932: `status` counted each step of a policy as a mount](bugs/932-policy-counts-as-mounts.md)
+- [934: retiring a site lost a file that another site had open](bugs/934-retired-site-loses-open-file.md)
+- [960: a repeated copy skipped the replicas of an offline disk](bugs/960-repeated-copy-skips-offline-replicas.md)
+- [961: after an upgrade, a replacement disk was refused](bugs/961-replacement-disk-is-refused-after-upgrade.md)
