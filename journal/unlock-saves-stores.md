@@ -11,13 +11,18 @@ A program that shares memory through a mapping expects the next holder of a lock
    Files elsewhere are left out, so that a log at a site that is cut off keeps no lock.
 3. A fence of an exclusive `fcntl` lock on a file that its mount had mapped ends all locks on that file (`Lock.guards_mapping`, format 5). SQLite ignores the result of that unlock, so rule 1 alone confirms a commit whose
    fault falls between its `fsync` and the save. The other connections now fail instead, and the next one rebuilds `-shm` from the log.
+4. A process that has lost its `fcntl` locks on a mapped file neither reads nor overwrites later changes of the other files in that directory (`volume/mappinglock.go`). Rule 3 alone let a reader on a healthy mount
+   [mix two snapshots](bugs/873-wal-reader-loses-snapshot.md). An access verifies those locks only if its own file has a new version.
+5. The release or downgrade fails if writes or stores of the file were lost under the lock.
 
-Rule 3 is from SQLite's behaviour as the model recalled it, and has a test of its mechanism. Without it, 16 faults under load did not hit that interval. The seeded simulations have no such locks.
+Rule 3 is from SQLite's behaviour as the model recalled it, and has a test of its mechanism. Without it, 16 faults under load did not hit that interval. `protosim/mapping_guard_test.go` has its invariant.
 
 | Rejected | |
 |---|---|
 | Saving only while another mount has a lock | A mount cannot see delegated locks, and a new connection can arrive just before the fault. |
 | Refusing a second mount's lock on `-shm` | It names one application, and ends a use that works. |
+| Instead of rule 4, keeping the other locks in force | A new connection then finds the index in use, does not rebuild it, and overwrites the commit that rule 3 protects. |
+| The same, and granting no lock until all are released | One idle connection on any mount would block the database for good. Neither helps the reader whose own mount was fenced. |
 | Writing back without a drop | No notification does that. `syncfs` covers all files, and a descriptor of the mount's own would need a real `open`. |
 
 ## Cost

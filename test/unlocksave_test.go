@@ -94,7 +94,7 @@ func TestFenceOfALockOnAMappingEndsTheOtherLocks(t *testing.T) {
 	victim.expectResult("mapping[:3] = b'new'; os.write(files[1], b'new')", "ok")
 	harness.RequireNoError(t, process.Kill())
 	survivor.expectResult("os.pread(files[0], 3, 0)", "EIO")
-	survivor.expectResult("os.pread(files[1], 3, 0)", "ok")
+	survivor.expectResult("os.pread(files[1], 3, 0)", "ok") // This process has not mapped the file of its lost lock.
 	survivor.expectResult("os.close(os.open('mapped', os.O_RDWR)); os.pread(os.open('mapped', os.O_RDWR), 3, 0)", "ok")
 }
 
@@ -112,4 +112,23 @@ func TestEachReadObeysALostLock(t *testing.T) {
 	reader.expectResult("os.sendfile(target, sources[2], 0, 4096)", "EIO")
 	reader.expectResult("os.splice(sources[3], pipe, 4096)", "EIO")
 	reader.expectResult("assert os.sendfile(target, os.open('file', os.O_RDONLY), 0, 4096) == 4096", "ok")
+}
+
+func TestLostLockOnAMappingFailsTheFilesBesideIt(t *testing.T) {
+	first, second, process := startMountPair(t)
+	survivor, unrelated, victim := first.startStatementRunner(), first.startStatementRunner(), second.startStatementRunner()
+	const mapIndex = "index = os.open('index', os.O_RDWR); mapping = mmap.mmap(index, 0); mapping[0]; "
+	survivor.expectResult("os.mkdir('other'); names = 'index', 'data', 'log', 'other/data'; [open(name, 'w').write('old') for name in names]", "ok")
+	survivor.expectResult(mapIndex+"fcntl.lockf(index, fcntl.LOCK_SH, 1, 128); _, data, log, other = [os.open(name, os.O_RDWR) for name in names]; os.pread(data, 3, 0)", "ok")
+	unrelated.expectResult("data = os.open('data', os.O_RDONLY)", "ok")
+	victim.expectResult(mapIndex+"fcntl.lockf(index, fcntl.LOCK_EX, 1, 120); mapping[:3] = b'new'", "ok")
+	harness.RequireNoError(t, process.Kill())
+	_ = second.detachMount() // The next mount fails if this has.
+	second.startProcess()
+	second.startStatementRunner().expectResult("fcntl.lockf(os.open('index', os.O_RDWR), fcntl.LOCK_EX); [open(name, 'r+').write('new') for name in ('data', 'log')]", "ok")
+	for _, statement := range []string{"os.pread(data, 3, 0)", "os.pwrite(log, b'bad', 0)", "os.ftruncate(log, 0)"} {
+		survivor.expectResult(statement, "EIO")
+	}
+	survivor.expectResult("os.pread(other, 3, 0); assert open('log').read() == 'new'", "ok")
+	unrelated.expectResult("assert os.pread(data, 3, 0) == b'new'", "ok")
 }

@@ -21,6 +21,9 @@ var (
 	unprivilegedWrite = volume.WithSetIDRight(uninterruptible, false)
 )
 
+// pageRead is uninterruptible for a read that fills pages.
+var pageRead = volume.WithPageRead(uninterruptible)
+
 // pageCache implements writeback.Kernel.
 type pageCache struct {
 	*kernelcache.Cache
@@ -51,7 +54,7 @@ func (fs *fileSystem) readFile(request request) error {
 		prefetch := func() { _, _, _ = handle.Read(uninterruptible, make([]byte, fusedev.MaxTransferSize), offset) }
 		wait := readWait{fs: fs, request: request}
 		defer wait.finish()
-		length, err = fs.cache.FillPages(uninterruptible, request.id, request.Pid, fs.mappings.WrapRead(request.id, handle), prefetch, wait.shouldRepeat, buffer, input.Offset)
+		length, err = fs.cache.FillPages(pageRead, request.id, request.Pid, fs.mappings.WrapRead(request.id, handle), prefetch, wait.shouldRepeat, buffer, input.Offset)
 		request.TruncateOutput(length)
 		fs.cache.PublishSize(request.id, 0)
 	}

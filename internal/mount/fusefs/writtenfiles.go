@@ -51,6 +51,8 @@ func (mappings mountMappings) MayHaveStores(file uint64) bool {
 	return mappings.mount.cache.MayHaveStores(file)
 }
 
+func (mappings mountMappings) HasPages(file uint64) bool { return mappings.mount.cache.HasPages(file) }
+
 func (mappings mountMappings) ApplyStores(file uint64) error {
 	mappings.mount.cache.DropPages(file) // No notification writes a page back and keeps it.
 	return mappings.mount.served.Load().mappings.WaitForStores(file)

@@ -20,6 +20,12 @@ func (cache *Cache) MayHaveStores(file uint64) (isPossible bool) {
 	return isPossible
 }
 
+// HasPages reports whether the kernel may have pages of file.
+func (cache *Cache) HasPages(file uint64) (isPossible bool) {
+	cache.updateNode(file, func(node *node) { isPossible = node.pages.getFillTime() != 0 })
+	return isPossible
+}
+
 func (pages *pageState) mayHaveStores() bool {
 	return pages.storerCount > 0 && pages.getFillTime() != 0
 }

@@ -67,7 +67,7 @@ func (handle *Handle) ReadForCopy(ctx context.Context, offset, length uint64) (*
 			readLength, _, err := handle.Read(ctx, data, offset)
 			return &CopiedRange{Length: uint64(readLength), data: data[:readLength]}, err
 		case inode != nil:
-			return copied, cmp.Or(handle.checkLocks(inode), handle.volume.checkOpen())
+			return copied, cmp.Or(handle.checkLocks(inode), handle.verifyMappingLocks(inode), handle.volume.checkOpen())
 		}
 		if writer := handle.state.fileWriter.Load(); writer != nil {
 			if err := writer.commitForCopy(); err != nil {

@@ -190,7 +190,10 @@ func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, isLe
 		if err := CheckPrecondition(ctx); err != nil {
 			return err
 		}
-		if writer.peekLeasedInode() != nil {
+		if leased := writer.peekLeasedInode(); leased != nil {
+			if err := handle.verifyMappingLocks(leased); err != nil {
+				return err
+			}
 			RunWriteHook(ctx) // The lease can end while it waits.
 			if base := writer.peekLeasedInode(); base != nil {
 				return writer.applyChange(ctx, handle, base, change)
@@ -201,6 +204,9 @@ func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, isLe
 			return err
 		}
 		if unleased != nil {
+			if err := handle.verifyMappingLocks(unleased); err != nil {
+				return err
+			}
 			// The read lease is withheld for another mount's mutation, which may be waiting for the
 			// write lease. The change needs none if it is committed before it is acknowledged.
 			RunWriteHook(ctx)

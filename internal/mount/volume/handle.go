@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -40,6 +41,8 @@ type Handle struct {
 	// number of the file's losses that preceded the open.
 	lockLoss      atomic.Pointer[lockLoss]
 	lockLossCount uint64
+	// mappingLocks maps each mappingLock that the handle relies on to the lowest DataVersion of its own file that needs a verification.
+	mappingLocks sync.Map
 }
 
 func isWritable(flags int) bool { return flags&syscall.O_ACCMODE != syscall.O_RDONLY }
@@ -66,6 +69,7 @@ func (handle *Handle) closeState() {
 		handle.state.storers.Delete(handle)
 	}
 	handle.volume.states.closeState(handle.state)
+	handle.volume.forgetClosedMapping(handle.state)
 }
 
 // Open opens a regular file with the open(2) flags, of which it uses the access mode, O_TRUNC and
@@ -137,7 +141,7 @@ func (handle *Handle) BindTruncation(ctx context.Context) context.Context {
 
 func getTruncationFailure(ctx context.Context) error {
 	if handle, isBound := ctx.Value(truncatingHandleKey{}).(*Handle); isBound {
-		return handle.getFailure()
+		return cmp.Or(handle.getFailure(), handle.verifyTruncation())
 	}
 	return nil
 }

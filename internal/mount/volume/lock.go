@@ -64,6 +64,10 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 		return err
 	}
 	table := handle.state.getLockTable()
+	if mappings := handle.volume.config.Mappings; mappings != nil && !lock.IsFlock && mappings.HasPages(handle.state.id) { // They can predate the open.
+		handle.recordMapping(handle.opened)
+	}
+	handle.volume.lockedMappings.addFile(handle.state)
 	defer table.waitForMandatoryAccesses()
 	if !wait {
 		return handle.tryLock(ctx, lock)
@@ -149,10 +153,11 @@ func (handle *Handle) attemptLock(lock *pb.Lock, isBlocking, mayQueue bool) erro
 		if !lock.IsFlock {
 			_ = handle.CheckLockOwner(lock.Owner) // The handle keeps the failure.
 		}
+		checkLoss := handle.state.prepareLossCheck(lock)
 		if mayHold {
 			err = handle.volume.sendLock(handle.state, lock, holder, false)
 		}
-		return cmp.Or(handle.getLockFailure(), err)
+		return cmp.Or(handle.getLockFailure(), err, checkLoss())
 	}
 	if err := handle.volume.checkOpen(); err != nil {
 		return err // Close takes the table's mutex only once.
@@ -228,6 +233,11 @@ func (volume *Volume) exchangeLock(file *inodeState, lock *pb.Lock, holder *Hand
 	}
 	if lock.Type != pb.LockType_LOCK_TYPE_UNLOCK && holder.isConvertingLostLock(lock) { // The commit has found the loss.
 		return nil, errLockLost
+	}
+	if lock.Type == pb.LockType_LOCK_TYPE_SHARED { // The caller of a failed downgrade relies on its exclusive lock.
+		if err := file.prepareLossCheck(lock)(); err != nil {
+			return nil, err
+		}
 	}
 	condition := confirmed.beginRequest(lock)
 	defer confirmed.endRequest()

@@ -49,6 +49,8 @@ type confirmedLocks struct {
 type lockLoss struct {
 	number uint64
 	locks  []*pb.Lock
+	// wasMapped states that the kernel had had pages of the file before the loss was found.
+	wasMapped bool
 }
 
 type lockDependent struct {
@@ -126,7 +128,7 @@ func (confirmed *confirmedLocks) addDependentLocked(owner lockOwner, handle *Han
 func (volume *Volume) failDependentsLocked(file *inodeState) {
 	confirmed := &file.getLockTable().confirmed
 	confirmed.lossCount++
-	loss := &lockLoss{confirmed.lossCount, confirmed.locks}
+	loss := &lockLoss{confirmed.lossCount, confirmed.locks, file.mappedDirectory.Load() != 0}
 	for dependent := range confirmed.dependents {
 		dependent.handle.lockLoss.CompareAndSwap(nil, loss)
 		confirmed.failedHandles = append(confirmed.failedHandles, dependent.handle)
@@ -223,17 +225,19 @@ func (volume *Volume) sendUnderLocks(ctx context.Context, file *inodeState, muta
 
 // checkLocks fails if the handle relies on a lock that is lost. inode is a current state of the file.
 func (handle *Handle) checkLocks(inode *pb.Inode) error {
-	table := handle.state.locks.Load()
-	if table == nil {
-		return nil
-	}
-	confirmed := &table.confirmed
-	confirmed.mutex.Lock()
-	defer confirmed.mutex.Unlock()
-	if handle.volume.areLocksLostLocked(confirmed, inode) {
-		handle.volume.failDependentsLocked(handle.state)
-	}
+	handle.volume.recordFence(handle.state, inode)
 	return handle.getLockFailure()
+}
+
+// recordFence reports the loss of the locks on file if its current state inode shows that.
+func (volume *Volume) recordFence(file *inodeState, inode *pb.Inode) {
+	if table := file.locks.Load(); table != nil {
+		table.confirmed.mutex.Lock()
+		defer table.confirmed.mutex.Unlock()
+		if volume.areLocksLostLocked(&table.confirmed, inode) {
+			volume.failDependentsLocked(file)
+		}
+	}
 }
 
 // areLocksLostLocked reports whether inode shows a fence of the confirmed locks.
@@ -288,6 +292,7 @@ func (handle *Handle) isConvertingLostLock(requested *pb.Lock) bool {
 // CheckLockOwner precedes an access through the handle by the process with the fcntl(2) owner ID owner,
 // whose locks cover all its descriptors of the file. It fails if the handle relies on a lost lock.
 func (handle *Handle) CheckLockOwner(owner uint64) error {
+	handle.recordMappingLocks(owner)
 	table := handle.state.locks.Load()
 	if table == nil {
 		return nil

@@ -113,7 +113,10 @@ func (handle *Handle) readAndObserve(ctx context.Context, buffer []byte, offset 
 	defer getMandatoryAccess(ctx, handle.state.id).delayLocalLocks(handle.state)()
 	result, err := handle.volume.readFile(ctx, handle.state.id, buffer, offset, &handle.stream, vector)
 	if err == nil {
-		err = cmp.Or(handle.checkLocks(result.view.Inode), handle.volume.checkOpen()) // Close releases the locks.
+		err = cmp.Or(handle.checkLocks(result.view.Inode), handle.verifyMappingLocks(result.view.Inode), handle.volume.checkOpen()) // Close releases the locks.
+	}
+	if err == nil && ctx.Value(pageReadKey{}) != nil {
+		handle.recordMapping(result.view.Inode)
 	}
 	if view := result.view; result.length > 0 && handle.opened != nil && (len(view.Inode.Slices) > 0 || view.MissedAt != 0) {
 		handle.volume.prefetcher.Observe(prefetch.Access{

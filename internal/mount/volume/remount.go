@@ -112,6 +112,7 @@ func (volume *Volume) Export(handles []*Handle) *pb.VolumeState {
 
 func (volume *Volume) exportFile(state *inodeState) *pb.VolumeFile {
 	file := &pb.VolumeFile{Id: state.id, HandleCount: state.handleCount.Load(), AllocatedEnd: state.allocatedEnd.Load(), LossTime: state.lossTime.Load()}
+	file.MappedDirectory = state.mappedDirectory.Load()
 	if loss := state.storeLoss.Load(); loss != nil {
 		file.StoreLoss = &pb.HandleLoss{Cause: ExportError(&loss.cause), LastHandle: loss.lastHandle}
 	}
@@ -137,14 +138,14 @@ func (loss *lockLoss) exportState() *pb.LockLoss {
 	if loss == nil {
 		return nil
 	}
-	return &pb.LockLoss{Number: loss.number, Locks: loss.locks}
+	return &pb.LockLoss{Number: loss.number, Locks: loss.locks, WasMapped: loss.wasMapped}
 }
 
 func importLockLoss(loss *pb.LockLoss) *lockLoss {
 	if loss == nil {
 		return nil
 	}
-	return &lockLoss{loss.Number, loss.Locks}
+	return &lockLoss{loss.Number, loss.Locks, loss.WasMapped}
 }
 
 func (handle *Handle) exportState() *pb.VolumeHandle {
@@ -310,6 +311,9 @@ func (volume *Volume) importFile(file *pb.VolumeFile) {
 		for owner, loss := range file.LostOwners {
 			confirmed.lostOwners[owner] = importLockLoss(loss)
 		}
+	}
+	if state.mappedDirectory.Store(file.MappedDirectory); len(file.Handles) > 0 {
+		volume.lockedMappings.addFile(state)
 	}
 	if table := state.locks.Load(); table == nil || len(table.holders) == 0 { // Otherwise the reference is that of holders.
 		volume.states.releaseState(state)

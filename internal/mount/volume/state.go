@@ -42,6 +42,8 @@ type inodeState struct {
 	reportedLoss *writeLoss
 	// lossTime is the clock.Instant of the latest loss of writes, stores or locks, or 0.
 	lossTime atomic.Int64
+	// mappedDirectory is the directory of the file once the kernel has had pages of it, or 0.
+	mappedDirectory atomic.Uint64
 
 	// Each of these is set at most once.
 	fileWriter      atomic.Pointer[fileWriter]

@@ -20,6 +20,8 @@ const importedStartTimeNs = 1
 // exclusiveLockStart describes a file at the request that gave a process its first exclusive lock on it.
 type exclusiveLockStart struct {
 	timeNs int64
+	// grantedAt is 0 if the process had the lock before a takeover.
+	grantedAt clock.Instant
 	// links is nil if the process had the lock before a takeover.
 	links []*pb.ParentLink
 }
@@ -47,7 +49,7 @@ func (volume *Volume) recordLockStartLocked(file *inodeState, lock *pb.Lock, ino
 			delete(confirmed.exclusiveStarts, process)
 		}
 	}
-	confirmed.exclusiveStarts[lock.Pid] = exclusiveLockStart{clock.GetWallTime().UnixNano(), inode.Links}
+	confirmed.exclusiveStarts[lock.Pid] = exclusiveLockStart{clock.GetWallTime().UnixNano(), clock.Now(), inode.Links}
 	volume.lockedFiles.Store(file, nil)
 }
 

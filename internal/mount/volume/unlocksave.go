@@ -1,8 +1,11 @@
 package volume
 
 import (
+	"fmt"
 	"slices"
+	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -15,6 +18,8 @@ import (
 type Mappings interface {
 	// MayHaveStores reports whether a mapping of file may have stores that the volume lacks.
 	MayHaveStores(file uint64) bool
+	// HasPages reports whether the kernel may have pages of file.
+	HasPages(file uint64) bool
 	// ApplyStores returns once those are applied or lost. It fails if the file's owner is unreachable.
 	ApplyStores(file uint64) error
 	// ListWrittenSiblings returns the open files in the directories of file that process may have written. 0 stands for any process.
@@ -44,6 +49,28 @@ func (confirmed *confirmedLocks) listWeakenedHolders(requested *pb.Lock) (proces
 		}
 	}
 	return processes
+}
+
+var errProtectedWritesLost = fmt.Errorf("writes or stores of the file were discarded under the exclusive lock: %w", syscall.EIO)
+
+// prepareLossCheck precedes the request for lock. If that releases or downgrades an exclusive lock, checkLoss fails once
+// writes or stores of file have been lost since its grant.
+func (file *inodeState) prepareLossCheck(lock *pb.Lock) (checkLoss func() error) {
+	confirmed := &file.getLockTable().confirmed
+	var grantTimes []clock.Instant
+	if lock.Type != pb.LockType_LOCK_TYPE_EXCLUSIVE {
+		for _, process := range confirmed.listWeakenedHolders(lock) {
+			confirmed.mutex.Lock()
+			grantTimes = append(grantTimes, confirmed.exclusiveStarts[process].grantedAt)
+			confirmed.mutex.Unlock()
+		}
+	}
+	return func() error {
+		if len(grantTimes) > 0 && clock.Instant(file.lossTime.Load()) > slices.Min(grantTimes) {
+			return errProtectedWritesLost
+		}
+		return nil
+	}
 }
 
 // saveProtectedWrites precedes the request for lock. It fails only if an owner is unreachable, and the request must then not be sent.
@@ -78,7 +105,7 @@ func (volume *Volume) saveProtectedWrites(file *inodeState, lock *pb.Lock) error
 	return err
 }
 
-// saveBuffer commits the buffered writes of file. It fails only if their outcome is unknown: a Sync or a close reports a rejection.
+// saveBuffer commits the buffered writes of file. It fails only if their outcome is unknown: prepareLossCheck finds a rejection.
 func (volume *Volume) saveBuffer(file uint64) error {
 	if writer := volume.states.findState(file).fileWriter.Load(); writer != nil {
 		if err := writer.runCommit(commitAndKeep); session.IsOutcomeUnknown(err) {

@@ -111,7 +111,8 @@ type Volume struct {
 	lostWrites  lostCreates
 	writeLosses writeLossTable
 	// lockedFiles has as a key each *inodeState that has had an exclusive lock since it last had no lock.
-	lockedFiles sync.Map
+	lockedFiles    sync.Map
+	lockedMappings lockedMappings
 	// missingNames is used by failed lookups.
 	missingNames missingNames
 	// releases has the key of each write lease that is being released on request.

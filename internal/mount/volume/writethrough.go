@@ -26,8 +26,7 @@ func (writer *fileWriter) mayWriteThrough(handle *Handle, write *writeRequest) b
 	isSmall := write != nil && len(write.data) > 0 && writer.runBytes+len(write.data) <= fragment.MaxInlineLength && writer.runLength <= maxWriteThroughRun
 	// The owner recalls this mount's own lease, which replaces the kernel's size unless the file is only appended to. Under a
 	// lock, that size is the position of the next append, and no other writer is waiting for the write lease.
-	isAppendOnly := handle.flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND
-	return isSmall && (isAppendOnly || !writer.state.hasExclusiveLock())
+	return isSmall && (handle.isAppendOnly() || !writer.state.hasExclusiveLock() && !handle.hasMappingLocks())
 }
 
 // HasExclusiveLock reports whether this mount has an exclusive lock on any range of file. It never waits for a request.

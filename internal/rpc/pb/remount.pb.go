@@ -1850,8 +1850,10 @@ type VolumeFile struct {
 	LockVersion   uint64               `protobuf:"varint,9,opt,name=lock_version,json=lockVersion,proto3" json:"lock_version,omitempty"`
 	LockLossCount uint64               `protobuf:"varint,10,opt,name=lock_loss_count,json=lockLossCount,proto3" json:"lock_loss_count,omitempty"`
 	LostOwners    map[uint64]*LockLoss `protobuf:"bytes,11,rep,name=lost_owners,json=lostOwners,proto3" json:"lost_owners,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// mapped_directory is the directory of the file once the kernel has had pages of it.
+	MappedDirectory uint64 `protobuf:"fixed64,12,opt,name=mapped_directory,json=mappedDirectory,proto3" json:"mapped_directory,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VolumeFile) Reset() {
@@ -1961,6 +1963,13 @@ func (x *VolumeFile) GetLostOwners() map[uint64]*LockLoss {
 	return nil
 }
 
+func (x *VolumeFile) GetMappedDirectory() uint64 {
+	if x != nil {
+		return x.MappedDirectory
+	}
+	return 0
+}
+
 // HandleLoss concerns the handles with numbers up to last_handle.
 type HandleLoss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2018,6 +2027,7 @@ type LockLoss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Locks         []*Lock                `protobuf:"bytes,2,rep,name=locks,proto3" json:"locks,omitempty"`
+	WasMapped     bool                   `protobuf:"varint,3,opt,name=was_mapped,json=wasMapped,proto3" json:"was_mapped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2064,6 +2074,13 @@ func (x *LockLoss) GetLocks() []*Lock {
 		return x.Locks
 	}
 	return nil
+}
+
+func (x *LockLoss) GetWasMapped() bool {
+	if x != nil {
+		return x.WasMapped
+	}
+	return false
 }
 
 type VolumeHandle struct {
@@ -2412,7 +2429,7 @@ const file_remount_proto_rawDesc = "" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vis_reported\x18\x03 \x01(\bR\n" +
-	"isReported\"\xa2\x04\n" +
+	"isReported\"\xcd\x04\n" +
 	"\n" +
 	"VolumeFile\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
@@ -2428,7 +2445,8 @@ const file_remount_proto_rawDesc = "" +
 	"\x0flock_loss_count\x18\n" +
 	" \x01(\x04R\rlockLossCount\x12C\n" +
 	"\vlost_owners\x18\v \x03(\v2\".roamfs.VolumeFile.LostOwnersEntryR\n" +
-	"lostOwners\x1aO\n" +
+	"lostOwners\x12)\n" +
+	"\x10mapped_directory\x18\f \x01(\x06R\x0fmappedDirectory\x1aO\n" +
 	"\x0fLostOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.roamfs.LockLossR\x05value:\x028\x01\"Y\n" +
@@ -2436,10 +2454,12 @@ const file_remount_proto_rawDesc = "" +
 	"HandleLoss\x12*\n" +
 	"\x05cause\x18\x01 \x01(\v2\x14.roamfs.PendingErrorR\x05cause\x12\x1f\n" +
 	"\vlast_handle\x18\x02 \x01(\x04R\n" +
-	"lastHandle\"F\n" +
+	"lastHandle\"e\n" +
 	"\bLockLoss\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\"\n" +
-	"\x05locks\x18\x02 \x03(\v2\f.roamfs.LockR\x05locks\"\xc2\x04\n" +
+	"\x05locks\x18\x02 \x03(\v2\f.roamfs.LockR\x05locks\x12\x1d\n" +
+	"\n" +
+	"was_mapped\x18\x03 \x01(\bR\twasMapped\"\xc2\x04\n" +
 	"\fVolumeHandle\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12+\n" +
 	"\x06caller\x18\x02 \x01(\v2\x13.roamfs.CredentialsR\x06caller\x12\x14\n" +

@@ -657,6 +657,7 @@ func (m *VolumeFile) CloneVT() *VolumeFile {
 	r.ReportedLoss = m.ReportedLoss.CloneVT()
 	r.LockVersion = m.LockVersion
 	r.LockLossCount = m.LockLossCount
+	r.MappedDirectory = m.MappedDirectory
 	if rhs := m.Handles; rhs != nil {
 		tmpContainer := make([]*VolumeHandle, len(rhs))
 		for k, v := range rhs {
@@ -713,6 +714,7 @@ func (m *LockLoss) CloneVT() *LockLoss {
 	}
 	r := new(LockLoss)
 	r.Number = m.Number
+	r.WasMapped = m.WasMapped
 	if rhs := m.Locks; rhs != nil {
 		tmpContainer := make([]*Lock, len(rhs))
 		for k, v := range rhs {
@@ -2556,6 +2558,12 @@ func (m *VolumeFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MappedDirectory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MappedDirectory))
+		i--
+		dAtA[i] = 0x61
+	}
 	if len(m.LostOwners) > 0 {
 		for k := range m.LostOwners {
 			v := m.LostOwners[k]
@@ -2732,6 +2740,16 @@ func (m *LockLoss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasMapped {
+		i--
+		if m.WasMapped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Locks) > 0 {
 		for iNdEx := len(m.Locks) - 1; iNdEx >= 0; iNdEx-- {
@@ -3657,6 +3675,9 @@ func (m *VolumeFile) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.MappedDirectory != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3692,6 +3713,9 @@ func (m *LockLoss) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.WasMapped {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8563,6 +8587,16 @@ func (m *VolumeFile) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostOwners[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MappedDirectory", wireType)
+			}
+			m.MappedDirectory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MappedDirectory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8773,6 +8807,26 @@ func (m *LockLoss) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasMapped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasMapped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13994,6 +14048,16 @@ func (m *VolumeFile) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LostOwners[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MappedDirectory", wireType)
+			}
+			m.MappedDirectory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MappedDirectory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14204,6 +14268,26 @@ func (m *LockLoss) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasMapped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasMapped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,163 @@
+package volume
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// Shared memory can be an index of the files beside it, and its locks then protect those files.
+//
+// Invariant: once a process has lost its fcntl(2) locks on a mapped file, its older descriptors of the other files in that directory
+// neither read nor overwrite a change that follows the loss. See journal/unlock-saves-stores.md.
+
+// lockedMappings has as a key the *inodeState of each open file that has had pages and a lock request.
+type lockedMappings struct {
+	// mutex orders an insertion and the removal at the last close.
+	mutex sync.Mutex
+	files sync.Map
+}
+
+// mappingLock stands for the locks of the fcntl(2) owner on a mapped file.
+type mappingLock struct {
+	file  *inodeState
+	owner uint64
+}
+
+type pageReadKey struct{}
+
+// WithPageRead returns a context for a Read that fills the kernel's pages, which any process can then map.
+func WithPageRead(ctx context.Context) context.Context {
+	return context.WithValue(ctx, pageReadKey{}, true)
+}
+
+// recordMapping states that the kernel has pages of the handle's file, of which inode is a state.
+func (handle *Handle) recordMapping(inode *pb.Inode) {
+	if links := inode.GetLinks(); len(links) > 0 {
+		handle.state.mappedDirectory.Store(links[0].Directory)
+	}
+	handle.volume.lockedMappings.addFile(handle.state)
+}
+
+// addFile requires that file is open.
+func (mappings *lockedMappings) addFile(file *inodeState) {
+	if file.locks.Load() == nil || file.mappedDirectory.Load() == 0 {
+		return
+	}
+	mappings.mutex.Lock()
+	defer mappings.mutex.Unlock()
+	mappings.files.LoadOrStore(file, nil)
+}
+
+// forgetClosedMapping follows the close of a handle of file.
+func (volume *Volume) forgetClosedMapping(file *inodeState) {
+	if file.mappedDirectory.Load() == 0 {
+		return
+	}
+	volume.lockedMappings.mutex.Lock()
+	defer volume.lockedMappings.mutex.Unlock()
+	stripe := volume.states.lockStripe(file.id)
+	defer stripe.mutex.Unlock()
+	if file.openCount == 0 {
+		volume.lockedMappings.files.Delete(file)
+	}
+}
+
+func (lock mappingLock) getStatus() (isHeld, isLost bool) {
+	confirmed := &lock.file.getLockTable().confirmed
+	confirmed.mutex.Lock()
+	defer confirmed.mutex.Unlock()
+	loss := confirmed.lostOwners[lock.owner]
+	return confirmed.hasOwnerLocked(lockOwner{id: lock.owner}), loss != nil && loss.wasMapped
+}
+
+func (lock mappingLock) isSiblingOf(inode *pb.Inode) bool {
+	return slices.ContainsFunc(inode.GetLinks(), func(link *pb.ParentLink) bool { return link.Directory == lock.file.mappedDirectory.Load() })
+}
+
+// recordMappingLocks precedes an access through the handle by the fcntl(2) owner. A descriptor that only appends overwrites nothing.
+func (handle *Handle) recordMappingLocks(owner uint64) {
+	if handle.isAppendOnly() {
+		return
+	}
+	for file := range handle.volume.lockedMappings.files.Range {
+		if lock := (mappingLock{file.(*inodeState), owner}); lock.file != handle.state && (handle.opened == nil || lock.isSiblingOf(handle.opened)) {
+			if isHeld, isLost := lock.getStatus(); isHeld || isLost {
+				handle.mappingLocks.LoadOrStore(lock, uint64(0))
+			}
+		}
+	}
+}
+
+func (handle *Handle) isAppendOnly() bool {
+	return handle.flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND
+}
+
+func (handle *Handle) hasMappingLocks() bool {
+	for range handle.mappingLocks.Range {
+		return true
+	}
+	return false
+}
+
+// verifyMappingLocks fails if the handle relies on a lost mappingLock. inode is the state of its file that a read has used, or that a change
+// will replace. Another mount's change raises its DataVersion, and a process of this mount finds the loss when it requests its own lock.
+// So only a new DataVersion needs a request.
+func (handle *Handle) verifyMappingLocks(inode *pb.Inode) error {
+	for key, firstUnverifiedVersion := range handle.mappingLocks.Range {
+		lock := key.(mappingLock)
+		isHeld, isLost := lock.getStatus()
+		if !isHeld && !isLost || !lock.isSiblingOf(inode) {
+			handle.mappingLocks.Delete(lock)
+			continue
+		}
+		if isHeld && inode.DataVersion >= firstUnverifiedVersion.(uint64) {
+			if err := handle.volume.discoverLockLoss(lock.file); err != nil {
+				return err
+			}
+			handle.mappingLocks.Store(lock, inode.DataVersion+1)
+			_, isLost = lock.getStatus()
+		}
+		if isLost && int64(handle.openedAt) <= lock.file.lossTime.Load() {
+			return errLockLost
+		}
+	}
+	return nil
+}
+
+// verifyTruncation is verifyMappingLocks for a change that has no base inode.
+func (handle *Handle) verifyTruncation() error {
+	if !handle.hasMappingLocks() {
+		return nil
+	}
+	inode, err := handle.volume.getCurrentInode(handle.state.id)
+	if inode == nil {
+		return err
+	}
+	return handle.verifyMappingLocks(inode)
+}
+
+// discoverLockLoss records a fence of the locks on file that precedes the call. It fails only if the file's owner cannot be asked.
+func (volume *Volume) discoverLockLoss(file *inodeState) error {
+	inode, err := volume.getCurrentInode(file.id)
+	if inode != nil {
+		volume.recordFence(file, inode)
+	}
+	return err
+}
+
+// getCurrentInode makes no other mount commit. It returns nil without an error if the owner of file does not have it.
+func (volume *Volume) getCurrentInode(file uint64) (*pb.Inode, error) {
+	if view, isCached := volume.session.PeekKept(file, false); isCached {
+		return view.Inode, nil
+	}
+	grant, err := volume.inspectFragment(volume.background, file)
+	if session.IsOutcomeUnknown(err) {
+		return nil, err
+	}
+	return grant.GetInode(), nil
+}

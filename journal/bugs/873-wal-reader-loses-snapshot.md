@@ -1,0 +1,13 @@
+# The fix of 873 let a reader in WAL mode mix two snapshots
+
+**Found by** the independent tester of that fix (a model). After another mount's crash, a read transaction on a healthy mount saw one table from before a commit and one from after it, without an error.
+
+**Cause.** The fence ended all locks on `-shm`, and so the read mark that holds back a checkpoint. That reader touched only the database again, whose own lock was intact.
+
+**Fix.** Rule 4 of [unlock-saves-stores.md](../unlock-saves-stores.md), which also has the rejected options. It covers a checkpoint or a writer that has lost its locks too.
+A truncation and the verification before it are two steps. Pages that another descriptor has read since are served without a request, as in 874.
+
+**Cost.** For such a process, one request for each new version of a file beside the mapped one, unless the mount has a lease on the mapped file. Its small writes there take the write lease even under contention.
+The loss also fails its older descriptors of unrelated files in that directory. The times were not measured.
+
+**Tests.** `TestLostLockOnAMappingFailsTheFilesBesideIt`, and `clients/sqlite_wal_reader_loses_snapshot`, also with `--cut`.
