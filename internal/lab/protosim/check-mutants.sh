@@ -34,6 +34,9 @@ check_mutant receive-cursor RandomRuns 'two owners|has no owner|stale or wrong r
   protocol/state/handoff.go 'command.Deliver.FirstSequence+uint64(index) != received+1' 'index < 0' \
   protocol/shard/channel.go 'deliver.FirstSequence+uint64(len(deliver.Transfers)) > handoffs.view.GetReceived(source)+1' 'true'
 
+check_mutant guard-fence-spares-locks FenceOfAGuard 'outlived a fence' \
+  protocol/state/lock.go 'lock.GuardsMapping && isSelected(lock)' 'false'
+
 check_mutant recall-wait RandomRuns 'stale or wrong read' \
   protocol/shard/grantor.go 'deadline > grantor.env.Now();' 'false;'
 

@@ -34,6 +34,8 @@ type modelFragment struct {
 	observations []observation
 	// locks has the type of each mount's lock on the whole file.
 	locks map[uint64]pb.LockType
+	// guardingMount has the exclusive lock on guardedOffset, or is 0.
+	guardingMount uint64
 }
 
 // snapshot is the state of a fragment from tick until the next snapshot. It is immutable afterwards.
@@ -191,6 +193,7 @@ func (model *model) applyFences(operations []*pb.Operation) {
 				model.sim.reportViolation("live mount %d was fenced on %s", fence.Mount, fragment.Format(operation.Fragment))
 			}
 			delete(model.fragments[operation.Fragment].locks, fence.Mount)
+			model.applyGuardFence(operation.Fragment, fence.Mount)
 		}
 	}
 }
@@ -279,6 +282,8 @@ func (model *model) applyUpdate(applied *mutationRecord, update *pb.Operation) {
 	case attributes != nil && attributes.Size != nil || update.GetAcquireWrite().GetTruncate():
 		edited := model.editFragment(id)
 		edited.size, edited.records = 0, nil
+	case update.GetSetLock().GetStart() == guardedOffset:
+		model.applyGuardLock(id, applied.mutation.Mount, update.GetSetLock().Type)
 	case update.GetSetLock() != nil:
 		model.applyLock(id, applied.mutation.Mount, update.GetSetLock().Type)
 	case update.GetCommitLocks() != nil:
