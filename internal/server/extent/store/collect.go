@@ -187,9 +187,8 @@ func (store *Store) listGarbage(disk *disk) ([]*segmentGarbage, error) {
 		var liveCount rows.Number
 		_, liveErr := rows.Get(snapshot, rows.MakeKey(prefixLiveCount, garbage.segment), &liveCount)
 		isOpen, openErr := rows.Get(snapshot, rows.MakeKey(prefixOpenSegment, garbage.segment), new(rows.Number))
-		isUnparsed, importErr := rows.Get(snapshot, rows.MakeKey(prefixImport, garbage.segment), new(rows.Number))
-		garbage.isWhole = liveCount == 0 && !isOpen && !isUnparsed
-		err = errors.Join(err, liveErr, openErr, importErr)
+		garbage.isWhole = liveCount == 0 && !isOpen
+		err = errors.Join(err, liveErr, openErr)
 	}
 	return segments, err
 }

@@ -18,6 +18,7 @@ import (
 // restore from a backup, costs no replica. The sweep collects the imported replicas that had been freed.
 //
 // A segment has a row of prefixImport until all its bytes have been parsed. Each attachment resumes at the offset in that row.
+// The row counts as one replica in the segment's live count, so no program deletes the file, even one that ignores the row.
 func (store *Store) importSegments(ctx context.Context, disk *disk) error {
 	if disk.isImported.Load() || !store.IsVerified() {
 		return nil
@@ -52,7 +53,7 @@ func (store *Store) isSegmentIndexed(disk *disk, segment uint64) (bool, error) {
 	if getDiskNumber(segment) != disk.number {
 		return false, nil
 	}
-	for _, prefix := range []byte{prefixImport, prefixOpenSegment, prefixLiveCount} {
+	for _, prefix := range []byte{prefixOpenSegment, prefixLiveCount} {
 		if isFound, err := rows.Get(store.index, rows.MakeKey(prefix, segment), new(rows.Number)); isFound || err != nil {
 			return isFound, err
 		}
@@ -64,12 +65,16 @@ func (store *Store) isSegmentIndexed(disk *disk, segment uint64) (bool, error) {
 func (store *Store) adoptSegment(disk *disk, name string) (segment uint64, err error) {
 	if segment, err = store.allocateSegment(disk, func(update *indexUpdate, segment uint64) {
 		update.SetRow(rows.MakeKey(prefixImport, segment), rows.Number(0))
+		update.addLiveCount(segment, 1)
 	}); err != nil {
 		return 0, err
 	}
 	err = disk.fileSystem.Rename(disk.fileSystem.PathJoin(store.getSegmentDirectory(disk.directory), name), store.getSegmentPath(segment))
 	if errors.Is(err, fs.ErrNotExist) { // Reclaim has removed it.
-		return segment, store.updateIndex(func(update *indexUpdate) { update.DeleteRow(rows.MakeKey(prefixImport, segment)) })
+		return segment, store.updateIndex(func(update *indexUpdate) {
+			update.DeleteRow(rows.MakeKey(prefixImport, segment))
+			update.DeleteRow(rows.MakeKey(prefixLiveCount, segment))
+		})
 	}
 	return segment, err
 }
@@ -111,6 +116,7 @@ func (store *Store) resumeImport(ctx context.Context, disk *disk, segment uint64
 	}
 	return store.updateIndex(func(update *indexUpdate) {
 		update.DeleteRow(importKey)
+		update.addLiveCount(segment, -1)
 		update.addGarbage(segment, ByteRange{alignLength(info.Size()), 0}) // As in sealSegment.
 	})
 }

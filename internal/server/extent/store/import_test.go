@@ -14,6 +14,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
 )
 
 func TestImportReportsDamagedDataAndKeepsUnparsedBytes(t *testing.T) {
@@ -30,11 +31,17 @@ func TestImportReportsDamagedDataAndKeepsUnparsedBytes(t *testing.T) {
 	if lost := test.listLostSequences(sequences[0]+1, 10); !slices.Equal(lost, sequences[1:2]) {
 		t.Fatalf("the damaged extents are %v, expected %v", lost, sequences[1:2])
 	}
-	path := test.getSegmentPath(test.getRow(sequences[1]).Segment)
+	importedSegment := test.getRow(sequences[1]).Segment
+	path := test.getSegmentPath(importedSegment)
 	for _, sequence := range sequences[1:] {
 		test.freeSequence(sequence)
 	}
 	test.maintainDisks()
+	// A program of format 4 deletes a sealed segment whose live count is 0.
+	var liveCount rows.Number
+	if _, err := rows.Get(test.index, rows.MakeKey(prefixLiveCount, importedSegment), &liveCount); err != nil || liveCount == 0 {
+		t.Fatalf("the segment with unparsed bytes has the live count %d and the error %v, expected a positive count", liveCount, err)
+	}
 	invertByte(t, memory, path, headerDamaged.RecordOffset+headerPrefixLength)
 	test.restartStore(func() error { return nil })
 	test.maintainDisks()
