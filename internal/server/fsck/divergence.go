@@ -21,7 +21,8 @@ const (
 )
 
 // replaceDivergedReplicas makes the replicas of each shard equal, by copying each one again whose rows no other voter has.
-func replaceDivergedReplicas(ctx context.Context, client *admin.Client, sites []admin.SiteStatus, output io.Writer) error {
+// It names the shards that it could not compare in output, and returns their count.
+func replaceDivergedReplicas(ctx context.Context, client *admin.Client, sites []admin.SiteStatus, output io.Writer) (skippedCount int, err error) {
 	audit := newAudit(client, sites)
 	var group errgroup.Group
 	group.SetLimit(concurrentShardCount)
@@ -30,7 +31,13 @@ func replaceDivergedReplicas(ctx context.Context, client *admin.Client, sites []
 			group.Go(func() error {
 				// If all voters differ, the first replacement makes a majority.
 				for range len(set.Voters) - 1 {
-					node := audit.findDivergedVoter(ctx, site.Number, uint32(shard), set.Voters)
+					node, isCompared := audit.findDivergedVoter(ctx, site.Number, uint32(shard), set.Voters)
+					if !isCompared {
+						audit.mutex.Lock()
+						skippedCount++
+						fmt.Fprintf(output, "cannot compare the replicas of shard %d at %s: it is busy, or a node does not answer\n", shard, site.Name)
+						audit.mutex.Unlock()
+					}
 					if node == 0 {
 						break
 					}
@@ -46,21 +53,22 @@ func replaceDivergedReplicas(ctx context.Context, client *admin.Client, sites []
 			})
 		}
 	}
-	return group.Wait()
+	err = group.Wait()
+	return skippedCount, err
 }
 
-// findDivergedVoter returns a voter with unique rows if all voters have applied the same log, and otherwise 0.
-func (audit *audit) findDivergedVoter(ctx context.Context, site, shard uint32, voters []uint32) uint32 {
+// findDivergedVoter returns a voter with unique rows, or 0. isCompared requires that all voters have applied the same log.
+func (audit *audit) findDivergedVoter(ctx context.Context, site, shard uint32, voters []uint32) (node uint32, isCompared bool) {
 	var digests []*pb.FsckDigest
 	isIncomparable := func(digest *pb.FsckDigest) bool {
 		return digest.GetAppliedIndex() == 0 || digest.GetAppliedIndex() != digests[0].GetAppliedIndex()
 	}
 	for attemptCount := 0; digests == nil || slices.ContainsFunc(digests, isIncomparable); attemptCount++ {
 		if attemptCount == maxComparisonCount || attemptCount > 0 && clock.SleepFor(ctx, comparisonPause) != nil {
-			return 0
+			return 0, false
 		}
 		if digests = audit.readDigests(ctx, site, shard, voters); slices.Contains(digests, nil) {
-			return 0
+			return 0, false
 		}
 	}
 	counts := map[uint64]int{}
@@ -69,8 +77,8 @@ func (audit *audit) findDivergedVoter(ctx context.Context, site, shard uint32, v
 	}
 	for index, digest := range slices.Backward(digests) { // The first voter is the preferred leader.
 		if counts[digest.Hash] == 1 {
-			return voters[index]
+			return voters[index], true
 		}
 	}
-	return 0
+	return 0, true
 }

@@ -70,7 +70,11 @@ func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials, ou
 	}
 	recovery := NewRecovery(client, output)
 	if recovery.removedSites == 0 {
-		return recovery.GetReport(), replaceDivergedReplicas(ctx, client, sites, output)
+		skippedCount, err := replaceDivergedReplicas(ctx, client, sites, output)
+		if err == nil && skippedCount > 0 {
+			err = fmt.Errorf("the replicas of %d shards were not compared: repeat the repair at a quiet time, with all nodes up", skippedCount)
+		}
+		return recovery.GetReport(), err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -81,8 +85,8 @@ func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials, ou
 	if err == nil {
 		err = recovery.RepairNames(ctx, owner)
 	}
-	if err == nil {
-		err = replaceDivergedReplicas(ctx, client, sites, output)
+	if err == nil { // The recovery from the loss of a site must succeed under load.
+		_, err = replaceDivergedReplicas(ctx, client, sites, output)
 	}
 	return recovery.GetReport(), err
 }
