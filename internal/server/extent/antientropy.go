@@ -50,7 +50,26 @@ func (service *Service) pollSiblings(ctx context.Context) error {
 			})
 		}
 	}
-	return nil
+	return service.skipUnneededReplays()
+}
+
+// skipUnneededReplays records that mayLackLogEntries has ended for all groups of the node, so that a restart does not begin it again.
+func (service *Service) skipUnneededReplays() error {
+	if !service.store.HasUnreplayedDisks() {
+		return nil
+	}
+	isVoter := false
+	for group := range service.listGroups() {
+		set := service.config.Shards.GetReplicas(group)
+		if len(set.Voters) == 0 || slices.Contains(set.Learners, service.config.Node) || service.mayLackLogEntries(group) {
+			return nil
+		}
+		isVoter = isVoter || slices.Contains(set.Voters, service.config.Node)
+	}
+	if !isVoter {
+		return nil
+	}
+	return service.store.SkipReplays()
 }
 
 // siblingPoll is the state of the polls of one node. wasFailing belongs to the one that runs.

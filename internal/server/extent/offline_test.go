@@ -139,3 +139,33 @@ func TestVoterWithoutItsDiskAfterAPowerLossProvesNothingAbsent(t *testing.T) {
 	requireError(t, learner.CatchUp(t.Context(), group), nil)
 	requireEqual(t, "the learner has the extent", site.nodes[4].hasReplicas(extent), true)
 }
+
+func TestCopiedLogsReplaceTheReplayAfterARestart(t *testing.T) {
+	t.Parallel()
+	site := startCluster(t, 1, func(config *ServiceConfig) {
+		useSeparateDisk(config)
+		config.Disks = append(config.Disks, filepath.Join(config.Directory+"-other-disk", "extents"))
+	}).sites[1]
+	for range 20 {
+		site.putExtent(100)
+	}
+	node := site.nodes[1]
+	requireError(t, os.CopyFS(node.directory+".crashed", os.DirFS(node.directory)), nil)
+	site.nodes[3].stopService()
+	node.unmountDisk()
+	node.stopService()
+	requireError(t, errors.Join(os.RemoveAll(node.directory), os.Rename(node.directory+".crashed", node.directory)), nil)
+	node.startService()
+	service := site.getService(1)
+	requireError(t, service.skipUnneededReplays(), nil)
+	requireEqual(t, "HasUnreplayedDisks while a voter is down", service.store.HasUnreplayedDisks(), true)
+	site.nodes[3].startService()
+	for deadline := time.Now().Add(time.Minute); service.store.HasUnreplayedDisks() && time.Now().Before(deadline); {
+		requireError(t, service.pollSiblings(t.Context()), nil)
+		time.Sleep(10 * time.Millisecond)
+	}
+	site.nodes[3].stopService()
+	node.stopService()
+	node.startService()
+	requireEqual(t, "HasUnreplayedDisks after the copy and a restart", site.getService(1).store.HasUnreplayedDisks(), false)
+}

@@ -256,7 +256,12 @@ func (service *Service) scanReplicas(scan store.Scan, batchLength int, visit fun
 	}
 }
 
+// verifyReplica waits for a stalled disk only until that goes offline.
 func (service *Service) verifyReplica(extent *pb.Extent) error {
+	return service.store.RunRead(block.GetID(extent), func() error { return service.verifyBlocks(extent) })
+}
+
+func (service *Service) verifyBlocks(extent *pb.Extent) error {
 	buffer := transport.GetBuffer(extentrpc.MaxReadBlockCount * block.Size)
 	defer transport.PutBuffer(buffer)
 	for _, blocks := range block.GetCoveringRange(0, extent.Length).Split(extentrpc.MaxReadBlockCount) {

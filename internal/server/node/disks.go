@@ -12,7 +12,6 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/metrics"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
 )
 
 // describeOwner returns the text by which a disk is recognised as this node's.
@@ -42,26 +41,33 @@ func resolveDirectories(config *Config, identity diskIdentity) (err error) {
 		if directories[index], err = filepath.Abs(directory); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(directories[:index], func(other string) bool { return isSameOrNested(other, directories[index]) }) {
-			return fmt.Errorf("--data %q repeats, contains or is inside another --data", directory)
-		}
 	}
 	config.DataDirectory, config.MoreDataDirectories = directories[0], directories[1:]
-	previousIndex := slices.IndexFunc(directories, func(directory string) bool { return hasMetadata(directory, identity) })
+	var metadata directoryProbe
+	if config.MetadataDirectory != "" {
+		if config.MetadataDirectory, err = filepath.Abs(config.MetadataDirectory); err != nil {
+			return err
+		}
+		metadata = probeDirectory(config.MetadataDirectory, identity)
+	}
+	probes := probeDataDirectories(directories, identity, metadata.hasMetadata && !metadata.hasMoveFile, config.Logger)
+	for index, probe := range probes {
+		if slices.ContainsFunc(probes[:index], probe.isSameOrNested) {
+			return fmt.Errorf("--data %q repeats, contains or is inside another --data", probe.path)
+		}
+	}
+	previousIndex := slices.IndexFunc(probes, func(probe directoryProbe) bool { return probe.hasMetadata })
 	if config.MetadataDirectory == "" {
-		config.MetadataDirectory = directories[max(0, previousIndex)]
-		if previousIndex < 0 && store.HasLabel(filepath.Join(directories[0], extentDirectoryName)) {
+		metadata = probes[max(0, previousIndex)]
+		if config.MetadataDirectory = metadata.path; previousIndex < 0 && metadata.hasLabel {
 			return fmt.Errorf("no --data has the node's metadata, and %q has file data: pass --metadata-dir, or put the empty disk first if the metadata is lost", directories[0])
 		}
 	}
-	if config.MetadataDirectory, err = filepath.Abs(config.MetadataDirectory); err != nil {
-		return err
-	}
-	for _, directory := range directories {
-		if isSameDirectory(directory, config.MetadataDirectory) {
-			config.MetadataDirectory = directory
-		} else if isSameOrNested(directory, config.MetadataDirectory) {
-			return fmt.Errorf("--metadata-dir %q contains or is inside --data %q", config.MetadataDirectory, directory)
+	for _, probe := range probes {
+		if probe.isSame(metadata) {
+			config.MetadataDirectory = probe.path
+		} else if probe.isSameOrNested(metadata) {
+			return fmt.Errorf("--metadata-dir %q contains or is inside --data %q", config.MetadataDirectory, probe.path)
 		}
 	}
 	if isMoveCommitted(config.MetadataDirectory) {
@@ -74,16 +80,6 @@ func resolveDirectories(config *Config, identity diskIdentity) (err error) {
 		return fmt.Errorf("move the metadata from %q to %q: %w", directories[previousIndex], config.MetadataDirectory, err)
 	}
 	return nil
-}
-
-func isSameDirectory(first, second string) bool {
-	firstInfo, firstErr := os.Stat(first)
-	secondInfo, secondErr := os.Stat(second)
-	return first == second || firstErr == nil && secondErr == nil && os.SameFile(firstInfo, secondInfo)
-}
-
-func isSameOrNested(first, second string) bool {
-	return isSameDirectory(first, second) || strings.HasPrefix(first, second+"/") || strings.HasPrefix(second, first+"/")
 }
 
 // hasMetadata reports whether path has the identity file of the node with identity. A directory that cannot be read has none.

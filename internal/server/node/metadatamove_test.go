@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/base/format"
@@ -61,8 +62,27 @@ func TestOverlappingDirectoriesAreRefused(t *testing.T) {
 		{DataDirectory: root, MetadataDirectory: root + "/metadata"},
 		{DataDirectory: root, MoreDataDirectories: []string{""}},
 	} {
+		config.Logger = slog.New(slog.DiscardHandler)
 		if err := resolveDirectories(&config, diskIdentity{}); err == nil {
 			t.Errorf("%+v is accepted", config)
 		}
+	}
+}
+
+func TestStartDoesWithoutAStalledDataDirectory(t *testing.T) {
+	t.Parallel()
+	identity, stalledPath := diskIdentity{FormatVersion: format.Latest, Node: 1}, t.TempDir()
+	directory, err := openDataDirectory(t.TempDir(), identity)
+	// A FIFO blocks its reader until it has a writer.
+	fifoPath := filepath.Join(stalledPath, identityFileName)
+	if err := errors.Join(err, directory.Close(), syscall.Mkfifo(fifoPath, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	config := Config{DataDirectory: stalledPath, MoreDataDirectories: []string{directory.Name()}, Logger: slog.New(slog.DiscardHandler)}
+	if err := resolveDirectories(&config, identity); err != nil || config.MetadataDirectory != directory.Name() {
+		t.Errorf("the metadata directory is %q with the error %v, expected %q", config.MetadataDirectory, err, directory.Name())
+	}
+	if err := os.WriteFile(fifoPath, nil, 0o600); err != nil {
+		t.Fatal(err)
 	}
 }

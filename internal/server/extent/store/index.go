@@ -22,11 +22,12 @@ const (
 	prefixCursor      = 'c' // extent group, node -> ExtentLogCursor
 	prefixCatchUps    = 'a' // -> ExtentCatchUps
 	prefixScan        = 'w' // Scan -> the next Extent to visit
-	prefixLiveCount   = 's' // segment -> number of replicas in it
+	prefixLiveCount   = 's' // segment -> number of replicas in it, plus 1 while it has a row of prefixImport
 	prefixOpenSegment = 'o' // segment -> indexed length
 	prefixRecovered   = 'k' // segment that Open has sealed -> indexed length
 	prefixSegmentKey  = 'y' // open or recovered segment -> ExtentRecordHeader.segment_key
 	prefixImport      = 'n' // imported segment -> the length that has been parsed, if that is not all
+	prefixComplete    = 'z' // segment 0 of an offline disk -> the last segment of it whose replay would add no needed replica
 	prefixMountDepth  = 'f' // the bytes of an element of Config.Disks -> the mount depth of its last disk
 	prefixGarbage     = 'g' // segment, offset -> length
 )

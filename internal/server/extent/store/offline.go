@@ -53,7 +53,7 @@ func (store *Store) HasUnqueuedRepairs() bool {
 func (store *Store) QueueOfflineReplicas(ctx context.Context) error {
 	offlineCount := store.offlineCount.Load()
 	if offlineCount != store.queuedOfflineCount.Load() && (store.GetOfflineBytes() > 0 || len(store.listOfflineDisks()) > 0) {
-		if err := store.queueAllOfflineReplicas(ctx); err != nil {
+		if err := errors.Join(store.recordCompleteDisks(), store.queueAllOfflineReplicas(ctx)); err != nil {
 			return err
 		}
 	}
@@ -118,6 +118,43 @@ func (store *Store) HasUnreplayedDisks() bool {
 	return false
 }
 
+// SkipReplays ends HasUnreplayedDisks, also for later starts. The caller has copied each replica that a replay could add.
+func (store *Store) SkipReplays() error {
+	store.unreplayedDisks.Clear()
+	return store.recordCompleteDisks()
+}
+
+func makeCompleteKey(number uint32) []byte {
+	return rows.MakeKey(prefixComplete, uint64(number)<<diskNumberShift)
+}
+
+// recordCompleteDisks exempts the present segments of the offline disks from findUnreplayedDisks, unless they await a replay.
+// A disk that is not online acknowledges no put, and a crash keeps the row only with all earlier updates. Its next
+// attachment, by any program, writes to later segments.
+func (store *Store) recordCompleteDisks() error {
+	return store.updateIndex(func(update *indexUpdate) {
+		for _, number := range store.listOfflineDisks() {
+			if _, isUnreplayed := store.unreplayedDisks.Load(number); !isUnreplayed {
+				update.SetRow(makeCompleteKey(number), rows.Number(uint64(number)<<diskNumberShift|update.state.LastSegment))
+			}
+		}
+	})
+}
+
+// findUnreplayedDisks initialises unreplayedDisks.
+func (store *Store) findUnreplayedDisks() error {
+	var getErr error
+	err := rows.Visit(store.index, rows.MakeKey(prefixOpenSegment), rows.MakeKey(prefixOpenSegment+1), func(key []byte, _ *rows.Number) bool {
+		var lastCompleteSegment rows.Number
+		segment := rows.GetKeyValue(key, 0)
+		if _, getErr = rows.Get(store.index, makeCompleteKey(getDiskNumber(segment)), &lastCompleteSegment); segment > uint64(lastCompleteSegment) {
+			store.unreplayedDisks.Store(getDiskNumber(segment), true)
+		}
+		return getErr == nil
+	})
+	return errors.Join(err, getErr)
+}
+
 // IsOnReplacedDisk reports whether the replica of id is on an offline disk that has been replaced or removed.
 func (store *Store) IsOnReplacedDisk(id block.ID) bool {
 	return !store.HasUnreadDisks() && store.IsOffline(id)
@@ -138,7 +175,7 @@ func (store *Store) forgetEmptyDisks() error {
 		err := store.updateDiskRows(func(update *indexUpdate, disks map[uint32]*pb.ExtentDisk) {
 			delete(disks, number)
 			store.unreplayedDisks.Delete(number)
-			for _, prefix := range []byte{prefixLiveCount, prefixOpenSegment, prefixRecovered, prefixSegmentKey, prefixImport, prefixGarbage} {
+			for _, prefix := range []byte{prefixLiveCount, prefixOpenSegment, prefixRecovered, prefixSegmentKey, prefixImport, prefixComplete, prefixGarbage} {
 				update.DeleteRows(makeDiskRange(prefix, number))
 			}
 		})

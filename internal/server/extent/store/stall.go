@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 )
 
 // The age of a call to a disk is counted in calls of DetectStalls, so a pause of the process is no stall.
@@ -103,6 +105,21 @@ func (store *Store) runUnlessFailed(disk *disk, operation func() error) error {
 		return err
 	case <-disk.failed:
 		return disk.getFailure()
+	}
+}
+
+// RunRead returns the result of read, which reads the replica of id. If its disk fails meanwhile, RunRead calls read again, and
+// does not wait for the first call. So each call must have its own buffer.
+func (store *Store) RunRead(id block.ID, read func() error) error {
+	for {
+		replica, err := store.GetReplica(id)
+		disk := store.getDisk(getDiskNumber(replica.GetSegment()))
+		if err != nil || disk == nil || !disk.isOnline.Load() {
+			return read()
+		}
+		if err := store.runUnlessFailed(disk, read); err == nil || disk.getFailure() == nil {
+			return err
+		}
 	}
 }
 

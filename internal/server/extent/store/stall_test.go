@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 )
 
 // stallFirstDisk blocks all calls to /disk0 after skippedCount of them. isBlocked is closed at the first that blocks.
@@ -102,4 +104,46 @@ func TestOpenDoesWithoutAStalledDisk(t *testing.T) {
 		test.requireLost(10, nil)
 		requireError(t, test.Close(), nil)
 	}
+}
+
+func TestFailedDiskNeedsNoReplayUntilItReturns(t *testing.T) {
+	t.Parallel()
+	memory := vfs.NewCrashableMem()
+	test := newFaultyFileSystem(memory).openStore(t)
+	defer func() { requireError(t, test.Close(), nil) }()
+	requireUnreplayedAfterCrash := func(expected bool) {
+		t.Helper()
+		requireError(t, test.SyncIndex(), nil)
+		crashed := memory.CrashClone(vfs.CrashCloneCfg{})
+		requireError(t, crashed.Remove(crashed.PathJoin(test.config.Disks[0], labelFileName)), nil)
+		restarted := newFaultyFileSystem(crashed).openStore(t)
+		if restarted.HasUnreplayedDisks() != expected {
+			t.Errorf("HasUnreplayedDisks is %v, expected %v", !expected, expected)
+		}
+		requireError(t, restarted.Close(), nil)
+	}
+	test.putRange(0, 10)
+	requireUnreplayedAfterCrash(true)
+	test.failDisk(test.slots[0].disk.Load(), errStalled)
+	requireError(t, test.QueueOfflineReplicas(t.Context()), nil)
+	requireUnreplayedAfterCrash(false)
+	test.maintainDisks()
+	test.putRange(10, 20)
+	requireUnreplayedAfterCrash(true)
+}
+
+func TestStalledReadIsAbandoned(t *testing.T) {
+	t.Parallel()
+	faulty := newFaultyFileSystem(vfs.NewMem())
+	test := faulty.openStore(t)
+	sequence := test.putRange(0, 10)[0][0]
+	isBlocked, endStall := stallFirstDisk(faulty, 0)
+	test.runWithStallChecks(isBlocked, func() {
+		err := test.RunRead(block.GetID(test.getRow(sequence).Claim.Extent), func() error { return test.readSequence(sequence) })
+		if !errors.Is(err, ErrDiskOffline) {
+			t.Errorf("the read returns %v, expected %v", err, ErrDiskOffline)
+		}
+	})
+	endStall()
+	requireError(t, test.Close(), nil)
 }

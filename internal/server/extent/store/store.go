@@ -100,7 +100,7 @@ type Store struct {
 	attachMutex sync.Mutex
 	disks       atomic.Pointer[map[uint32]*disk]
 	diskRows    atomic.Pointer[pb.ExtentDisks]
-	// unreplayedDisks has the number of each disk that had an open segment at Open, until its replay.
+	// unreplayedDisks has the number of each disk that had an open segment at Open that the index may describe incompletely, until its replay.
 	unreplayedDisks sync.Map
 	// offlineCount counts the failures of disks, and queuedOfflineCount those whose replicas are in the repair queue.
 	offlineCount, queuedOfflineCount atomic.Uint64
@@ -203,11 +203,7 @@ func (store *Store) recoverState() error {
 		return err
 	}
 	store.diskRows.Store(diskRows)
-	err = rows.Visit(store.index, rows.MakeKey(prefixOpenSegment), rows.MakeKey(prefixOpenSegment+1), func(key []byte, _ *rows.Number) bool {
-		store.unreplayedDisks.Store(getDiskNumber(rows.GetKeyValue(key, 0)), true)
-		return true
-	})
-	if err != nil {
+	if err := store.findUnreplayedDisks(); err != nil {
 		return err
 	}
 	if err := store.attachDisks(); err != nil {
