@@ -110,10 +110,10 @@ func (run *restoration) mergeDirectory(sourcePath, targetPath string) error {
 	}
 	defer target.Close()
 	ctx := run.command.Context()
-	if run.plan, err = planMerge(ctx, sourcePath, target, run.overwrites); err != nil {
+	if run.plan, err = planMerge(ctx, sourcePath, target, restoreMode{run.overwrites, run.isForced}); err != nil {
 		return err
 	}
-	if err := run.plan.checkConflicts(run.overwrites); err != nil && !run.isForced {
+	if err := run.plan.checkConflicts(run.overwrites); err != nil {
 		return err
 	}
 	removeAbandonedStaging(ctx, target)
@@ -152,10 +152,10 @@ func (run *restoration) restoreName(sourcePath string, source os.FileInfo, targe
 		})
 	}
 	sourceParentPath, sourceName := filepath.Split(sourcePath)
-	if run.plan, err = planFile(run.command.Context(), sourceParentPath+".", sourceName, parent, targetName, run.overwrites); err != nil {
+	if run.plan, err = planFile(run.command.Context(), sourceParentPath+".", sourceName, parent, targetName, restoreMode{run.overwrites, run.isForced}); err != nil {
 		return err
 	}
-	if err := run.plan.checkConflicts(run.overwrites); err != nil && !run.isForced {
+	if err := run.plan.checkConflicts(run.overwrites); err != nil {
 		return err
 	}
 	if len(run.plan.paths) == 0 {

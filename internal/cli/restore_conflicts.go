@@ -121,7 +121,7 @@ func isNewerEntry(source *os.File, sourceName string, target *os.File, targetNam
 	case errors.Is(err, unix.ENOENT):
 		return false, nil
 	case err != nil:
-		return false, newPathError("stat", target, targetName, err)
+		return false, fmt.Errorf("check for newer names, which --force omits: %w", newPathError("stat", target, targetName, err))
 	}
 	isDirectory := existing.Mode&unix.S_IFMT == unix.S_IFDIR
 	if isAdded {

@@ -52,11 +52,17 @@ func (plan *restorePlan) encodePaths() (encoded [][]byte) {
 	return encoded
 }
 
+// restoreMode has the flags that affect a plan.
+type restoreMode struct {
+	// isForced omits the search for conflicts, which needs the owner of each existing name.
+	overwrites, isForced bool
+}
+
 // restorePlanner compares a source with a target.
 type restorePlanner struct {
-	ctx        context.Context
-	overwrites bool
-	threads    *errgroup.Group
+	restoreMode
+	ctx     context.Context
+	threads *errgroup.Group
 
 	mutex sync.Mutex
 	plan  restorePlan
@@ -65,25 +71,25 @@ type restorePlanner struct {
 	isLinkPlanned map[uint64]bool
 }
 
-func newRestorePlanner(ctx context.Context, overwrites bool) *restorePlanner {
+func newRestorePlanner(ctx context.Context, mode restoreMode) *restorePlanner {
 	threads, ctx := errgroup.WithContext(ctx)
 	threads.SetLimit(comparisonThreadCount)
 	return &restorePlanner{
-		ctx: ctx, overwrites: overwrites, threads: threads,
+		ctx: ctx, restoreMode: mode, threads: threads,
 		plan: restorePlan{isReplaced: map[string]bool{}}, linkPaths: map[uint64][]string{}, isLinkPlanned: map[uint64]bool{},
 	}
 }
 
 // planMerge compares the directories sourcePath and target.
-func planMerge(ctx context.Context, sourcePath string, target *os.File, overwrites bool) (*restorePlan, error) {
+func planMerge(ctx context.Context, sourcePath string, target *os.File, mode restoreMode) (*restorePlan, error) {
 	source, err := os.OpenFile(sourcePath, os.O_RDONLY|unix.O_DIRECTORY, 0)
-	if errors.Is(err, os.ErrPermission) && !overwrites {
+	if errors.Is(err, os.ErrPermission) && !mode.overwrites {
 		return &restorePlan{paths: []string{""}}, nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer source.Close()
-	planner := newRestorePlanner(ctx, overwrites)
+	planner := newRestorePlanner(ctx, mode)
 	planner.threads.Go(func() error { return planner.compareDirectories(source, target, "") })
 	if err := planner.threads.Wait(); err != nil {
 		return nil, err
@@ -96,15 +102,15 @@ func planMerge(ctx context.Context, sourcePath string, target *os.File, overwrit
 }
 
 // planFile compares the file sourceName in sourceDirectoryPath with targetName in target.
-func planFile(ctx context.Context, sourceDirectoryPath, sourceName string, target *os.File, targetName string, overwrites bool) (*restorePlan, error) {
+func planFile(ctx context.Context, sourceDirectoryPath, sourceName string, target *os.File, targetName string, mode restoreMode) (*restorePlan, error) {
 	source, err := os.OpenFile(sourceDirectoryPath, unix.O_PATH|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer source.Close()
-	planner := newRestorePlanner(ctx, overwrites)
+	planner := newRestorePlanner(ctx, mode)
 	isPlanned, err := planner.compareFiles(planner.newSourceDirectory(source), sourceName, target, targetName, sourceName)
-	if (isPlanned || overwrites) && err == nil {
+	if (isPlanned || mode.overwrites) && !mode.isForced && err == nil {
 		err = planner.findFileConflicts(source, sourceName, target, targetName)
 	}
 	return &planner.plan, err
@@ -166,6 +172,9 @@ func (planner *restorePlanner) compareDirectories(source, target *os.File, path 
 	}
 	if isRebuilt(target) && !isRebuilt(source) {
 		planner.appendPath(&planner.plan.rebuiltPaths, path)
+	}
+	if planner.isForced {
+		return nil
 	}
 	return planner.findDirectoryConflicts(files, target, existing, path)
 }
