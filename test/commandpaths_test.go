@@ -61,6 +61,24 @@ func TestTreeCommandsAgreeWithCoreutilsBesideOtherMounts(t *testing.T) {
 	}
 }
 
+func TestTreeRemovalSeesAMountPointBelowARenamedDirectory(t *testing.T) {
+	cluster := startTreeCluster(t, 2)
+	own, other := cluster.GetPath("vancouver-1"), cluster.GetPath("tokyo-1")
+	for index, suffix := range []string{"", "/cache/file"} {
+		requireScript(t, own, fmt.Sprintf(`mkdir -p shot/cache; touch shot/cache/file
+			unshare --mount sh -ec 'mount -t tmpfs none shot/cache; mv %[1]s/shot %[1]s/%[2]d; ! "$0" rm -r %[2]d%[3]s' "$0"; test -e %[1]s/%[2]d/cache/file`, other, index, suffix))
+	}
+}
+
+func TestPrefetchOfManyLinksNeedsFewDescriptors(t *testing.T) {
+	cluster := startTreeCluster(t, 1)
+	requireScript(t, string(cluster.Directory), fmt.Sprintf(`touch %[1]s; python3 -c "
+import os
+for index in range(600):
+    os.makedirs(f'links/{index}'); os.symlink('%[1]s', f'links/{index}/link')
+"; ulimit -n 256; find links -type l | "$0" prefetch --files-from - --wait`, cluster.GetPath("vancouver-1", "file")))
+}
+
 // The commands take many round trips of the link, and each rename none.
 func TestTreeCommandsReportTheTruthBesideRenames(t *testing.T) {
 	const fileCount = 60

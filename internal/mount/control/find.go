@@ -34,11 +34,22 @@ func (start *openedPath) joinPath(rest string) []byte {
 	return []byte(strings.Trim(start.relativePath+"/"+rest, "/"))
 }
 
+// maxOpenedNameCount bounds the descriptors outside roamfs that a mountFinder keeps between two paths.
+const maxOpenedNameCount = 128
+
 // mountFinder has a snapshot of the mounts, and owns the descriptors of its results until closeFiles.
 type mountFinder struct {
 	mountsByID map[int]*mountinfo.Info
 	isCovered  map[nestedMountPoint]bool
 	opened     map[openedName]*openedPath
+	// starts has each file inside roamfs that has been opened.
+	starts map[startKey]*openedPath
+}
+
+type startKey struct {
+	mountID      int
+	fragmentID   uint64
+	relativePath string
 }
 
 type nestedMountPoint struct {
@@ -54,13 +65,36 @@ type openedName struct {
 }
 
 func newMountFinder() *mountFinder {
-	return &mountFinder{map[int]*mountinfo.Info{}, map[nestedMountPoint]bool{}, map[openedName]*openedPath{}}
+	return &mountFinder{map[int]*mountinfo.Info{}, map[nestedMountPoint]bool{}, map[openedName]*openedPath{}, map[startKey]*openedPath{}}
 }
 
 func (finder *mountFinder) closeFiles() {
+	finder.closeOuterFiles()
+	for _, start := range finder.starts {
+		_ = start.file.Close() // It has nothing to flush.
+	}
+}
+
+// closeOuterFiles closes the files outside roamfs, none of which is a result of findMount.
+func (finder *mountFinder) closeOuterFiles() {
 	for _, opened := range finder.opened {
+		if opened.mount == nil {
+			_ = opened.file.Close() // It has nothing to flush.
+		}
+	}
+	clear(finder.opened)
+}
+
+// internStart returns the first result for the file of opened, which is inside roamfs. It takes ownership of opened.
+func (finder *mountFinder) internStart(opened *openedPath) *openedPath {
+	id, _ := readFragmentID(opened.file) // The mount reports a file without one.
+	key := startKey{opened.mount.ID, id, opened.relativePath}
+	if finder.starts[key] == nil {
+		finder.starts[key] = opened
+	} else {
 		_ = opened.file.Close() // It has nothing to flush.
 	}
+	return finder.starts[key]
 }
 
 // getMount returns nil for a mount that is not in the command's namespace. It renews the snapshot for an unknown ID, as of an automount.
@@ -93,6 +127,9 @@ func (finder *mountFinder) openPath(directory *openedPath, path string, flags in
 	if err := finder.identifyMount(opened); err != nil {
 		return nil, errors.Join(err, opened.file.Close())
 	}
+	if opened.mount != nil {
+		opened = finder.internStart(opened)
+	}
 	finder.opened[key] = opened
 	return opened, nil
 }
@@ -119,6 +156,22 @@ func (finder *mountFinder) identifyMount(opened *openedPath) error {
 
 func getDescriptorLink(file *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", file.Fd()) }
 
+// refreshNestedMountPoints makes the kernel look up path if a roamfs mount has a mount point inside it. Only a lookup of the new
+// name corrects the kernel's path of a mount point after another mount has renamed a directory above it.
+func refreshNestedMountPoints(path string) {
+	mounts, _ := mountinfo.GetMounts(nil) // findMount reports a failure.
+	isRoamfs := map[int]bool{}
+	for _, mount := range mounts {
+		isRoamfs[mount.ID] = mount.FSType == fileSystemType
+	}
+	if !slices.ContainsFunc(mounts, func(mount *mountinfo.Info) bool { return isRoamfs[mount.Parent] }) {
+		return
+	}
+	if file, err := os.OpenFile(path, unix.O_PATH, 0); err == nil { // The mount reports why path does not resolve.
+		_ = file.Close() // It has nothing to flush.
+	}
+}
+
 // countNamesToNestedMount returns how many of names lead from start to a mount point inside its mount, or 0.
 func (finder *mountFinder) countNamesToNestedMount(start *openedPath, names []string) int {
 	path := filepath.Join(start.mount.Mountpoint, start.relativePath)
@@ -133,6 +186,9 @@ func (finder *mountFinder) countNamesToNestedMount(start *openedPath, names []st
 // findMount lets the kernel resolve path up to the roamfs mount in which that ends, unless ".." or a symbolic link leads out of it.
 // start is the mount point, the working directory, or the target of a link in /proc. No system call enters that mount.
 func (finder *mountFinder) findMount(path string) (start *openedPath, rest string, err error) {
+	if len(finder.opened) > maxOpenedNameCount {
+		finder.closeOuterFiles()
+	}
 	switch {
 	case path == "":
 		return nil, "", syscall.ENOENT

@@ -51,6 +51,7 @@ type TreeFailure struct {
 
 // ChangeTree applies change at and below path. If path is a symbolic link, only chmod follows it, as in coreutils.
 func ChangeTree(ctx context.Context, path string, change TreeChange, report func(volume.Progress)) (TreeChangeResult, error) {
+	refreshNestedMountPoints(path)
 	trimmed := strings.TrimRight(path, "/")
 	directory, name := filepath.Split(trimmed)
 	hasName, hasSlash := name != "" && name != "." && name != "..", trimmed != path
