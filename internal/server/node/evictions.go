@@ -76,9 +76,18 @@ func (node *Node) confirmEvictions() bool {
 	return isConfirmed
 }
 
-// mayServeData reports whether the peer of conn may reach shards and extents. Only a mount certificate can be evicted.
+// mayServeData reports whether the peer of conn may reach shards.
 func (node *Node) mayServeData(conn *transport.Conn) bool {
-	return conn.GetPeerIdentity().Role != pki.RoleMount || conn.HasNodeCertificate() || node.hasEvictionList() && !conn.IsEvicted()
+	return !hasMountCertificate(conn) || node.hasEvictionList() && !conn.IsEvicted()
+}
+
+// mayServeExtents is mayServeData for extents. Those need no majority, so a stored list of evictions does not suffice.
+func (node *Node) mayServeExtents(conn *transport.Conn) bool {
+	return !hasMountCertificate(conn) || node.confirmEvictions() && node.mayServeData(conn)
+}
+
+func hasMountCertificate(conn *transport.Conn) bool {
+	return conn.GetPeerIdentity().Role == pki.RoleMount && !conn.HasNodeCertificate()
 }
 
 // waitForEvictions precedes request, which has come over conn with a mount certificate. The status needs only some committed list, so that

@@ -39,6 +39,9 @@ func TestNodeThatHasMissedAnEvictionServesNoMountCertificate(t *testing.T) {
 				t.Errorf("{%v} (empty disk: %t) gave %v, expected that the node %s", request, isWiped, err, admin.UnknownEvictionsCause)
 			}
 		}
+		if reply, err := conn.Call(t.Context(), transport.ServiceExtent, nil); err == nil && !strings.Contains(string(reply), "has not joined") {
+			t.Errorf("an extent call (empty disk: %t) was served with %q", isWiped, reply)
+		}
 		c.StartNode(2)
 		c.StartNode(3)
 		c.WaitUntilHealthy()

@@ -78,7 +78,7 @@ func (node *Node) handleMessages(service transport.Service, roles pki.Role, hand
 
 // serveExtentCall keeps a directory that the current disk may yet replace from counting as a replica.
 func (node *Node) serveExtentCall(ctx context.Context, conn *transport.Conn, request []byte) (transport.Payload, error) {
-	if identity := node.identity.Load(); identity.NeedsRenewal || identity.VerifiedRunID == 0 && node.evidence.getState() < pb.DiskState_DISK_STATE_ORIGINAL || !node.mayServeData(conn) {
+	if identity := node.identity.Load(); identity.NeedsRenewal || identity.VerifiedRunID == 0 && node.evidence.getState() < pb.DiskState_DISK_STATE_ORIGINAL || !node.mayServeExtents(conn) {
 		return transport.NewPayload(extentrpc.EncodeMessage(extentrpc.EncodeError(errors.New("the node has not joined its site yet")), nil)...), nil
 	}
 	return node.extents.HandleCall(ctx, conn, request)
