@@ -127,7 +127,7 @@ func writeProtections(table io.Writer, protections []admin.Protection) {
 			recoveryPoint, age = protection.RecoveryPoint.Local().Format(time.DateTime), formatSeconds(protection.AgeSeconds)
 		}
 		if len(protection.PreLossSnapshots) > 0 {
-			state += fmt.Sprintf("; keeps %q from before the removal of a site", protection.PreLossSnapshots)
+			state += fmt.Sprintf("; keeps %q because a site was removed", protection.PreLossSnapshots)
 		}
 		fmt.Fprintf(table, "%q\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", protection.Path, protection.Owner, formatSeconds(protection.IntervalSeconds),
 			snapshotCount, cmp.Or(strings.Join(protection.CopySites, ","), "no other site"), recoveryPoint, age, state)

@@ -66,14 +66,14 @@ func (writer *fileWriter) commitBeforeTruncation(refusal error, size uint64) (re
 // sendRename calls send with rename, which the owner refuses below any reached quota, and again if it enters the tree of none.
 func (volume *Volume) sendRename(ctx context.Context, rename *pb.Rename, send func(*pb.Rename) error) error {
 	if rename.Exchange && rename.SourceDirectory != rename.TargetDirectory { // The owner checks only the target.
-		if err := volume.checkEnteredQuotas(ctx, rename.TargetDirectory, rename.SourceDirectory); errors.Is(err, syscall.EDQUOT) {
+		if err := volume.checkEnteredQuotas(ctx, rename.TargetDirectory, rename.SourceDirectory, false); errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
 	}
 	if err := send(rename); !errors.Is(err, syscall.EDQUOT) {
 		return err
 	}
-	if err := volume.checkEnteredQuotas(ctx, rename.SourceDirectory, rename.TargetDirectory); err != nil {
+	if err := volume.checkEnteredQuotas(ctx, rename.SourceDirectory, rename.TargetDirectory, true); err != nil {
 		return err
 	}
 	rename = rename.CloneVT()
@@ -82,7 +82,8 @@ func (volume *Volume) sendRename(ctx context.Context, rename *pb.Rename, send fu
 }
 
 // checkEnteredQuotas returns EDQUOT if a quota is reached that is above the directory target, and not above source.
-func (volume *Volume) checkEnteredQuotas(ctx context.Context, source, target uint64) error {
+// isAnyReached states that the owner has found one reached above target. One whose totals are incomplete is then taken to be that one.
+func (volume *Volume) checkEnteredQuotas(ctx context.Context, source, target uint64, isAnyReached bool) error {
 	paths := &pb.Rename{SourceDirectory: source, TargetDirectory: target}
 	if err := volume.listAncestors(ctx, paths, false); err != nil {
 		return err
@@ -100,12 +101,19 @@ func (volume *Volume) checkEnteredQuotas(ctx context.Context, source, target uin
 			return err
 		}
 		var used state.Totals
+		var isIncomplete bool
 		for _, site := range sites {
-			used = used.Add(state.DecodeTotals(site.Totals))
+			used, isIncomplete = used.Add(state.DecodeTotals(site.Totals)), isIncomplete || site.IsUnreachable || site.IsCounting
 		}
-		if treeusage.FindExceededLimits(view.Inode.Quota, used) != 0 {
+		if isAnyReached && isIncomplete || treeusage.FindExceededLimits(view.Inode.Quota, used) != 0 {
 			return fmt.Errorf("%q has reached its quota: %w", volume.FormatPath(directory), syscall.EDQUOT)
 		}
 	}
 	return nil
+}
+
+// GetRegainableSize returns the size up to which no quota refuses the growth of the truncated file, or 0.
+func (handle *Handle) GetRegainableSize(ctx context.Context) uint64 {
+	view, _ := handle.volume.session.Read(ctx, handle.state.id, session.Query{}) // The caller has a refusal to report instead.
+	return view.Inode.GetRegainableSize()
 }

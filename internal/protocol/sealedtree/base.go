@@ -105,6 +105,18 @@ func (base *baseSnapshot) shareContent(source uint64, node *pb.SealedNode) (isSh
 	return true
 }
 
+// loadPreviousSnapshot returns options.previousSnapshot. The base may be a manual snapshot instead, which also has the scheduled ones inside the tree.
+func (build *builder) loadPreviousSnapshot() *baseSnapshot {
+	switch base, root := build.packer.base, build.options.previousSnapshot; {
+	case root == 0:
+		return new(baseSnapshot)
+	case base.tree != nil && base.tree.Root.Id == root:
+		return base
+	default:
+		return loadBase(build.cluster, build.options.Caller, build.draft, []uint64{root})
+	}
+}
+
 // recordRetained adds to mark the nodes of the base that the walked tree, whose nodes bySource has, lacks or has changed.
 func (base *baseSnapshot) recordRetained(mark *pb.ScheduledSnapshot, bySource map[uint64]*builtNode) {
 	for source, earlier := range base.nodes {

@@ -187,7 +187,7 @@ func (step *scheduleStep) restrictSnapshots() error {
 	findGuard := func(snapshot *scheduledSnapshot) *pb.AccessGuard {
 		return computeGuard(step.caller, snapshot.top, step.sourcePath, step.targetPath)
 	}
-	exposed := slices.DeleteFunc(slices.Clone(step.own), func(snapshot *scheduledSnapshot) bool { return findGuard(snapshot) == nil })
+	exposed := slices.DeleteFunc(slices.Concat(step.inherited, step.own), func(snapshot *scheduledSnapshot) bool { return findGuard(snapshot) == nil })
 	if len(exposed) == 0 || !step.cluster.IsFormatActive(format.Version5) {
 		return nil
 	}

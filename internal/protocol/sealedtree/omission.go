@@ -46,7 +46,7 @@ func (build *builder) omitScheduledSnapshots() error {
 	for _, id := range slices.Sorted(maps.Keys(build.captured)) {
 		node, previousCount := build.captured[id].node, len(roots)
 		for _, entry := range node.GetEntries() {
-			if mayBeScheduled(entry) {
+			if fragment.MayBeScheduled(entry.Name, entry.Child) {
 				roots = append(roots, entry)
 			}
 		}
@@ -56,20 +56,33 @@ func (build *builder) omitScheduledSnapshots() error {
 	}
 	isOmitted := map[uint64]bool{}
 	err := build.cluster.RunAll(len(roots), maxConcurrentBatches, func(index int) error {
-		// An unreachable one must not stop the snapshots of a tree that has left its site, so its name has to suffice.
-		inode, _, err := inspectRoot(build.cluster, roots[index].Child)
-		if err != nil && !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.EHOSTUNREACH) {
-			return err
-		}
+		isScheduled, err := build.isScheduledSnapshot(roots[index])
 		build.mutex.Lock()
 		defer build.mutex.Unlock()
-		isOmitted[roots[index].Child] = err != nil || bytes.Equal(inode.Seal.Scheduled.GetName(), roots[index].Name)
-		return nil
+		isOmitted[roots[index].Child] = isScheduled
+		return err
 	})
 	for _, directory := range directories {
 		removeEntries(directory, func(entry *pb.Entry) bool { return isOmitted[entry.Child] })
 	}
 	return err
+}
+
+// isScheduledSnapshot also accepts a tree that has been removed. It leaves an unreachable one that may be a user's to the walk, which lists it.
+func (build *builder) isScheduledSnapshot(entry *pb.Entry) (bool, error) {
+	inode, _, err := inspectRoot(build.cluster, entry.Child)
+	if errors.Is(err, syscall.EHOSTUNREACH) {
+		// Without omissions, it would stop the snapshots of a tree that has left its site, so its name has to suffice.
+		if policy := build.options.omissions; policy == nil || policy.isPresumedScheduled(entry) {
+			return true, nil
+		}
+		tree, err := build.cluster.LoadTree(entry.Child) // A copy may supply it.
+		return err == nil && bytes.Equal(tree.Root.Seal.Scheduled.GetName(), entry.Name), nil
+	}
+	if errors.Is(err, syscall.ESTALE) {
+		return true, nil
+	}
+	return bytes.Equal(inode.GetSeal().GetScheduled().GetName(), entry.Name), err
 }
 
 // removeEntries removes the entries of directory that isRemoved selects, and corrects its counts.

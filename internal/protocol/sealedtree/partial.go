@@ -24,6 +24,8 @@ type omissionPolicy struct {
 	omitsUnreachable bool
 	// lostExtents has those that an earlier attempt could not stage.
 	lostExtents map[storedExtent]bool
+	// isPresumedScheduled selects the unreachable sealed trees that are left out without an omission.
+	isPresumedScheduled func(*pb.Entry) bool
 }
 
 type storedExtent struct {

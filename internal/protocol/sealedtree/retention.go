@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
@@ -61,7 +62,7 @@ func (snapshot *scheduledSnapshot) isBeingCopied(remainingSites uint32) bool {
 // out a tree whose owner has not answered yet. That can only make the recovery point older, and keep more snapshots.
 func (step *scheduleStep) findOwnSnapshots(entries, displaced []*pb.Entry) {
 	entries = slices.DeleteFunc(slices.Concat(entries, displaced), func(entry *pb.Entry) bool {
-		return !mayBeScheduled(entry) || fragment.GetShard(entry.Child) != fragment.GetShard(step.source) // A snapshot is in the shard of its source.
+		return !fragment.MayBeScheduled(entry.Name, entry.Child) || fragment.GetShard(entry.Child) != fragment.GetShard(step.source) // A snapshot is in the shard of its source.
 	})
 	listed := make(map[uint64]*scheduledSnapshot, len(entries))
 	isDisplaced := map[uint64]bool{}
@@ -80,7 +81,7 @@ func (step *scheduleStep) findOwnSnapshots(entries, displaced []*pb.Entry) {
 		if isDisplaced[entry.Child] {
 			snapshot.directory = step.source
 		}
-		// The mark of a tree never changes, and a complete copy lasts as long as its site. A repair can supply lost extents.
+		// The identity in the mark of a tree never changes, and a complete copy lasts as long as its site. A repair can supply lost extents.
 		if snapshot.seal == nil || step.isOwn(snapshot, entry.Name) && (!step.isDurable(snapshot) || state.LacksExtents(snapshot.seal, step.cluster.GetRemovedSites())) {
 			outdated = append(outdated, snapshot)
 		}
@@ -89,13 +90,15 @@ func (step *scheduleStep) findOwnSnapshots(entries, displaced []*pb.Entry) {
 		_ = outdated[index].inspectSeal(step.cluster)
 		return nil
 	})
-	step.snapshots, step.own = listed, nil
+	step.snapshots, step.own, step.inherited = listed, nil, nil
 	step.mayHaveDisplaced = false
 	for _, entry := range entries {
 		snapshot := listed[entry.Child]
 		isOwn := step.isOwn(snapshot, entry.Name)
 		if isOwn {
 			step.own = append(step.own, snapshot)
+		} else if step.caller.Uid == 0 && step.hasMarkOfSource(snapshot, entry.Name) {
+			step.inherited = append(step.inherited, snapshot)
 		}
 		step.mayHaveDisplaced = step.mayHaveDisplaced || isDisplaced[entry.Child] && (isOwn || snapshot.seal == nil)
 	}
@@ -107,9 +110,14 @@ func (step *scheduleStep) findOwnSnapshots(entries, displaced []*pb.Entry) {
 
 // isOwn also compares the user, which the owner has set. Any mount can write a mark.
 func (step *scheduleStep) isOwn(snapshot *scheduledSnapshot, name []byte) bool {
+	return step.hasMarkOfSource(snapshot, name) && snapshot.seal.Uid == step.caller.Uid &&
+		(snapshot.seal.Scheduled.IsDisplaced || snapshot.directory == step.policy.SnapshotDirectory)
+}
+
+// hasMarkOfSource reports whether a policy of the directory has published snapshot as name.
+func (step *scheduleStep) hasMarkOfSource(snapshot *scheduledSnapshot, name []byte) bool {
 	mark := snapshot.seal.GetScheduled()
-	return mark.GetSource() == step.source && bytes.Equal(mark.Name, name) && snapshot.seal.Uid == step.caller.Uid &&
-		(mark.IsDisplaced || snapshot.directory == step.policy.SnapshotDirectory)
+	return mark.GetSource() == step.source && bytes.Equal(mark.Name, name)
 }
 
 // isDurable reports whether snapshot survives the loss of any one site, or the policy does not ask for that.
@@ -184,6 +192,19 @@ func (step *scheduleStep) judgeSnapshots() []verdict {
 	return verdicts
 }
 
+// listPreLossSnapshots returns those of step.own that do not expire because a site has been removed.
+func (step *scheduleStep) listPreLossSnapshots() (snapshots []*scheduledSnapshot) {
+	if !step.cluster.IsFormatActive(format.Version5) {
+		return nil
+	}
+	for index, verdict := range step.judgeSnapshots() {
+		if verdict == verdictKeep && state.MayPrecedeRemoval(step.own[index].seal.Scheduled, step.cluster.GetRemovedSites()) {
+			snapshots = append(snapshots, step.own[index])
+		}
+	}
+	return snapshots
+}
+
 // removeExpired removes the snapshots that are older than the retention. It keeps as many of the newest as that has intervals,
 // so neither an outage nor a wrong clock ends the history at once.
 func (step *scheduleStep) removeExpired() error {
@@ -202,7 +223,26 @@ func (step *scheduleStep) removeExpired() error {
 			return fmt.Errorf("remove %q: %w", step.own[index].seal.Scheduled.Name, err)
 		}
 		step.status.SnapshotCount--
+		step.own = slices.Delete(step.own, index, index+1) // The indices descend.
 	}
+	return nil
+}
+
+// clearOldestRetained stops quotas from counting what only a predecessor of the oldest snapshot had. They count nothing of root's policies.
+func (step *scheduleStep) clearOldestRetained() error {
+	if len(step.own) == 0 || step.caller.Uid == 0 || step.targetPath == nil {
+		return nil
+	}
+	oldest := step.own[0]
+	mark := oldest.seal.Scheduled
+	if mark.RetainedBytes|mark.RetainedFileCount == 0 {
+		return nil
+	}
+	change := &pb.Operation{Fragment: oldest.root, Kind: &pb.Operation_ClearRetained{ClearRetained: true}}
+	if _, err := step.cluster.Mutate(&pb.Mutation{Credentials: step.caller, Kind: &pb.Mutation_Update{Update: change}}); err != nil && !errors.Is(err, syscall.ESTALE) {
+		return fmt.Errorf("update the usage of %q: %w", mark.Name, err)
+	}
+	mark.RetainedBytes, mark.RetainedFileCount = 0, 0
 	return nil
 }
 

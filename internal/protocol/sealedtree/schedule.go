@@ -1,6 +1,7 @@
 package sealedtree
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -17,8 +18,6 @@ import (
 )
 
 const (
-	// scheduledTimeLayout starts the name of a scheduled snapshot. It is in UTC, and has no colon, which SMB forbids.
-	scheduledTimeLayout = "2006-01-02T150405Z"
 	// CopyPollInterval is the pause between the steps of a schedule while its copy is in progress.
 	CopyPollInterval = time.Second
 	// scheduleRetryDelay is the least pause after a failure.
@@ -88,6 +87,8 @@ type scheduleStep struct {
 	targetErr error
 	// own has the snapshots of the policy, oldest first.
 	own []*scheduledSnapshot
+	// inherited has those that another user's policy has published for the directory, if this one is root's. They are only restricted.
+	inherited []*scheduledSnapshot
 }
 
 // RunStep takes a snapshot if one is due, advances a copy, and removes the expired snapshots. It returns the pause before the next call.
@@ -144,7 +145,7 @@ func (step *scheduleStep) advanceSnapshots() (delay time.Duration, err error) {
 	}
 	isCopying, copyErr := step.advanceCopy()
 	step.recordRecoveryPoint()
-	if err := cmp.Or(copyErr, guardErr, step.removeExpired()); err != nil {
+	if err := cmp.Or(copyErr, guardErr, step.removeExpired(), step.clearOldestRetained()); err != nil {
 		return 0, err
 	}
 	if isCopying {
@@ -217,10 +218,8 @@ func (step *scheduleStep) recordRecoveryPoint() {
 		status.RecoverySnapshot, status.RecoveryPointNs = nil, 0
 	}
 	status.SnapshotCount, status.NewestSnapshot, status.PreLossSnapshots = uint32(len(step.own)), step.getNewestSeal().GetScheduled(), nil
-	for index, verdict := range step.judgeSnapshots() {
-		if mark := step.own[index].seal.Scheduled; verdict == verdictKeep && state.PrecedesRemoval(mark, step.cluster.GetRemovedSites()) {
-			status.PreLossSnapshots = append(status.PreLossSnapshots, mark.Name)
-		}
+	for _, snapshot := range step.listPreLossSnapshots() {
+		status.PreLossSnapshots = append(status.PreLossSnapshots, snapshot.seal.Scheduled.Name)
 	}
 	step.reportStatus()
 }
@@ -247,19 +246,25 @@ func (step *scheduleStep) takeSnapshot() error {
 		return err
 	}
 	source, newest, nowNs := step.sourcePath[0], step.getNewestSeal(), step.cluster.GetWallTime()
-	mark := &pb.ScheduledSnapshot{Source: source.Id, StartTimeNs: nowNs, Order: max(nowNs, newest.GetScheduled().GetOrder()+1), Name: formatScheduledName(source, nowNs)}
+	name := time.Unix(0, nowNs).UTC().Format(fragment.ScheduledTimeLayout) + formatNameSuffix(source, step.targetPath == nil)
+	mark := &pb.ScheduledSnapshot{Source: source.Id, StartTimeNs: nowNs, Order: max(nowNs, newest.GetScheduled().GetOrder()+1), Name: []byte(name)}
 	// Copies are added afterwards, so that the outage of a copy site stops no snapshot.
 	options := SealOptions{
 		Caller: step.caller, Source: source.Id, Mode: source.Mode, UID: source.Uid, GID: source.Gid, ACL: permission.FindACL(source, permission.AccessACLXattr),
-		Directory: step.policy.SnapshotDirectory, Name: string(mark.Name),
+		Directory: step.policy.SnapshotDirectory, Name: name,
 		scheduled: mark, guard: computeGuard(step.caller, source, step.sourcePath, step.targetPath), finishCapture: step.finishCapture,
+	}
+	if len(step.own) > 0 {
+		options.previousSnapshot = step.own[len(step.own)-1].root
 	}
 	if step.targetPath == nil {
 		options.Directory, mark.IsDisplaced, step.mayHaveDisplaced = source.Id, true, true
 	}
 	if step.cluster.IsFormatActive(format.Version5) {
 		wasUnreachable := newest.GetScheduled().GetOmissionCauses()&(1<<pb.OmissionCause_OMISSION_CAUSE_UNREACHABLE) != 0
-		options.omissions = &omissionPolicy{omitsUnreachable: wasUnreachable || step.snapshotErr != nil, lostExtents: map[storedExtent]bool{}}
+		options.omissions = &omissionPolicy{
+			omitsUnreachable: wasUnreachable || step.snapshotErr != nil, lostExtents: map[storedExtent]bool{}, isPresumedScheduled: step.isPresumedScheduled,
+		}
 	}
 	if newest.GetNodeCount() <= smallTreeNodeCount {
 		options.MaxNodeCount = smallTreeNodeCount
@@ -294,17 +299,25 @@ func (step *scheduleStep) finishCapture(top *pb.Inode, mark *pb.ScheduledSnapsho
 	return computeCaptureGuard(step.caller, top, step.policyPaths, current), checkSearchable(step.caller, current.sourcePath[1:])
 }
 
-// formatScheduledName appends the name of source to the time, so that several policies can share a directory.
-func formatScheduledName(source *pb.Inode, timeNs int64) []byte {
-	name := time.Unix(0, timeNs).UTC().AppendFormat(nil, scheduledTimeLayout)
-	if len(source.Links) > 0 && len(name)+1+len(source.Links[0].Name) <= fragment.MaxNameLength {
-		name = append(append(name, '-'), source.Links[0].Name...)
+// formatNameSuffix returns what follows the time in the name of a snapshot of source, so that several policies can share a directory.
+// A displaced snapshot cannot choose another time if its name is in use there, so it also has the ID of source.
+func formatNameSuffix(source *pb.Inode, isDisplaced bool) (suffix string) {
+	if isDisplaced {
+		suffix = fmt.Sprintf("-%x", source.Id)
 	}
-	return name
+	if len(source.Links) > 0 && len(fragment.ScheduledTimeLayout)+1+len(source.Links[0].Name)+len(suffix) <= fragment.MaxNameLength {
+		suffix = "-" + string(source.Links[0].Name) + suffix
+	}
+	return suffix
 }
 
-// mayBeScheduled selects the entries whose seals can show that a policy has published them.
-func mayBeScheduled(entry *pb.Entry) bool {
-	_, err := time.Parse(scheduledTimeLayout, string(entry.Name[:min(len(entry.Name), len(scheduledTimeLayout))]))
-	return fragment.IsSealedRoot(entry.Child) && err == nil
+// isPresumedScheduled decides for an entry that fragment.MayBeScheduled selects, and whose owner does not answer. It accepts one that
+// was seen with its mark, or has the shard and the name of a snapshot of this policy.
+func (step *scheduleStep) isPresumedScheduled(entry *pb.Entry) bool {
+	if snapshot := step.snapshots[entry.Child]; snapshot != nil && snapshot.seal != nil {
+		return bytes.Equal(snapshot.seal.Scheduled.GetName(), entry.Name)
+	}
+	suffix := string(entry.Name[len(fragment.ScheduledTimeLayout):])
+	return fragment.GetShard(entry.Child) == fragment.GetShard(step.source) &&
+		(suffix == formatNameSuffix(step.sourcePath[0], false) || suffix == formatNameSuffix(step.sourcePath[0], true))
 }

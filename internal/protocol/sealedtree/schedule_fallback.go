@@ -11,12 +11,14 @@ import (
 // While the owner of the snapshot directory is unreachable, a Schedule publishes in the top directory of the tree, which its own site owns.
 
 // returnDisplacedSnapshots moves those snapshots to the snapshot directory. Their guards must be current for it.
+// One that is kept for the loss of a site stays, because the repair names it by its present path.
 func (step *scheduleStep) returnDisplacedSnapshots() error {
 	if step.targetPath == nil {
 		return nil
 	}
+	preLoss := step.listPreLossSnapshots()
 	for _, snapshot := range slices.Backward(step.own) {
-		if snapshot.directory == step.policy.SnapshotDirectory {
+		if snapshot.directory == step.policy.SnapshotDirectory || slices.Contains(preLoss, snapshot) {
 			continue
 		}
 		name := snapshot.seal.Scheduled.Name

@@ -47,6 +47,8 @@ type SealOptions struct {
 	guard         *pb.AccessGuard
 	omissions     *omissionPolicy
 	finishCapture func(top *pb.Inode, mark *pb.ScheduledSnapshot) (*pb.AccessGuard, error)
+	// previousSnapshot is the root of the newest snapshot of the policy, or 0.
+	previousSnapshot uint64
 }
 
 func (options SealOptions) getMaxNodeCount() int {
@@ -120,7 +122,7 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 	}
 	build.omitUnavailableFiles()
 	if build.mark != nil && build.mark.RemovedSites != nil { // The mark has format version 5.
-		build.packer.base.recordRetained(build.mark, build.bySource)
+		build.loadPreviousSnapshot().recordRetained(build.mark, build.bySource)
 	}
 	seal, extents, err := build.storeManifest()
 	if err != nil {

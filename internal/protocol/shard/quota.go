@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"bytes"
+
 	"github.com/guhl-pictures/roamfs/internal/base/format"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/protocol/treeusage"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -61,15 +64,24 @@ func (keeper *totalsKeeper) exceedsQuota(id uint64, mutation *pb.Mutation) bool 
 }
 
 // addsToTree reports whether mutation may bring a name into the tree of a quota above its first fragment. A seal or an unseal in
-// place does not, and no quota ends the scheduled snapshots of a tree.
+// place does not, and no quota ends the scheduled snapshots of a tree. Such a snapshot enters the tree when it is unsealed or loses its name.
 func (keeper *totalsKeeper) addsToTree(mutation *pb.Mutation) bool {
 	switch kind := mutation.Kind.(type) {
 	case *pb.Mutation_Create, *pb.Mutation_Link:
 		return true
 	case *pb.Mutation_Publish:
-		return kind.Publish.Replaced == 0 && kind.Publish.Seal.GetScheduled() == nil
+		publish := kind.Publish
+		return publish.Seal.GetScheduled() == nil && (publish.Replaced == 0 || publish.Draft != 0 && fragment.MayBeScheduled(publish.Name, publish.Replaced))
 	case *pb.Mutation_Rename: // An older mount cannot state that a rename stays in its tree.
-		return kind.Rename.SourceDirectory != kind.Rename.TargetDirectory && !kind.Rename.EntersNoFullQuota && keeper.IsFormatActive(format.Version5)
+		rename := kind.Rename
+		return renamesScheduledSnapshot(rename) || rename.SourceDirectory != rename.TargetDirectory && !rename.EntersNoFullQuota && keeper.IsFormatActive(format.Version5)
 	}
 	return false
+}
+
+// renamesScheduledSnapshot decides by the names, because another shard may have the seal.
+func renamesScheduledSnapshot(rename *pb.Rename) bool {
+	source, target := rename.GetSource(), rename.GetTarget()
+	return !bytes.Equal(source.GetName(), target.GetName()) &&
+		(fragment.MayBeScheduled(source.GetName(), source.GetChild()) || rename.Exchange && fragment.MayBeScheduled(target.GetName(), target.GetChild()))
 }

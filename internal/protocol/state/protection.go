@@ -112,6 +112,15 @@ func setGuard(root *pb.Inode, guard *pb.AccessGuard) error {
 	return nil
 }
 
+func clearRetained(root *pb.Inode) error {
+	mark := root.Seal.GetScheduled()
+	if mark == nil {
+		return syscall.EINVAL
+	}
+	mark.RetainedBytes, mark.RetainedFileCount = 0, 0
+	return nil
+}
+
 // SnapshotGaps has the reasons for which a scheduled snapshot may lack a file that an earlier one has, and that no user has removed.
 // Both are bit sets.
 type SnapshotGaps struct{ removedSites, omissionCauses uint32 }
@@ -129,6 +138,11 @@ func (gaps SnapshotGaps) IsWithin(other SnapshotGaps) bool {
 // PrecedesRemoval reports whether the snapshot of mark, which may be nil, is known to precede the removal of a site in the bit set removedSites.
 func PrecedesRemoval(mark *pb.ScheduledSnapshot, removedSites uint32) bool {
 	return mark != nil && mark.RemovedSites != nil && removedSites&^*mark.RemovedSites != 0
+}
+
+// MayPrecedeRemoval is PrecedesRemoval that also accepts a mark of format version 4, which records no removals.
+func MayPrecedeRemoval(mark *pb.ScheduledSnapshot, removedSites uint32) bool {
+	return mark != nil && removedSites&^mark.GetRemovedSites() != 0
 }
 
 // measureSealedRoot returns what is below root, for its usage. A scheduled snapshot with its first name shares the files of its tree, so it

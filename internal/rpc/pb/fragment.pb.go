@@ -1897,6 +1897,7 @@ type Operation struct {
 	//	*Operation_SetCopies
 	//	*Operation_SetProtection
 	//	*Operation_SetGuard
+	//	*Operation_ClearRetained
 	//	*Operation_WriteThrough
 	//	*Operation_Settle
 	//	*Operation_CommitLocks
@@ -2065,6 +2066,15 @@ func (x *Operation) GetSetGuard() *AccessGuard {
 		}
 	}
 	return nil
+}
+
+func (x *Operation) GetClearRetained() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ClearRetained); ok {
+			return x.ClearRetained
+		}
+	}
+	return false
 }
 
 func (x *Operation) GetWriteThrough() *WriteThrough {
@@ -2316,6 +2326,11 @@ type Operation_SetGuard struct {
 	SetGuard *AccessGuard `protobuf:"bytes,241,opt,name=set_guard,json=setGuard,proto3,oneof"`
 }
 
+type Operation_ClearRetained struct {
+	// clear_retained zeroes the retained counts in the mark of a scheduled snapshot that has no predecessor any more, from format version 5.
+	ClearRetained bool `protobuf:"varint,242,opt,name=clear_retained,json=clearRetained,proto3,oneof"`
+}
+
 type Operation_WriteThrough struct {
 	WriteThrough *WriteThrough `protobuf:"bytes,110,opt,name=write_through,json=writeThrough,proto3,oneof"`
 }
@@ -2406,6 +2421,8 @@ func (*Operation_SetCopies) isOperation_Kind() {}
 func (*Operation_SetProtection) isOperation_Kind() {}
 
 func (*Operation_SetGuard) isOperation_Kind() {}
+
+func (*Operation_ClearRetained) isOperation_Kind() {}
 
 func (*Operation_WriteThrough) isOperation_Kind() {}
 
@@ -4067,7 +4084,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\xd9\x0e\n" +
+	"sourceSite\"\x83\x0f\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -4080,7 +4097,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\n" +
 	"set_copies\x182 \x01(\v2\x11.roamfs.SetCopiesH\x00R\tsetCopies\x12?\n" +
 	"\x0eset_protection\x18\xf0\x01 \x01(\v2\x15.roamfs.SetProtectionH\x00R\rsetProtection\x123\n" +
-	"\tset_guard\x18\xf1\x01 \x01(\v2\x13.roamfs.AccessGuardH\x00R\bsetGuard\x12;\n" +
+	"\tset_guard\x18\xf1\x01 \x01(\v2\x13.roamfs.AccessGuardH\x00R\bsetGuard\x12(\n" +
+	"\x0eclear_retained\x18\xf2\x01 \x01(\bH\x00R\rclearRetained\x12;\n" +
 	"\rwrite_through\x18n \x01(\v2\x14.roamfs.WriteThroughH\x00R\fwriteThrough\x12(\n" +
 	"\x06settle\x18x \x01(\v2\x0e.roamfs.SettleH\x00R\x06settle\x128\n" +
 	"\fcommit_locks\x18o \x01(\v2\x13.roamfs.CommitLocksH\x00R\vcommitLocks\x128\n" +
@@ -4385,6 +4403,7 @@ func file_fragment_proto_init() {
 		(*Operation_SetCopies)(nil),
 		(*Operation_SetProtection)(nil),
 		(*Operation_SetGuard)(nil),
+		(*Operation_ClearRetained)(nil),
 		(*Operation_WriteThrough)(nil),
 		(*Operation_Settle)(nil),
 		(*Operation_CommitLocks)(nil),

@@ -676,6 +676,15 @@ func (m *Operation_SetGuard) CloneVT() isOperation_Kind {
 	return r
 }
 
+func (m *Operation_ClearRetained) CloneVT() isOperation_Kind {
+	if m == nil {
+		return (*Operation_ClearRetained)(nil)
+	}
+	r := new(Operation_ClearRetained)
+	r.ClearRetained = m.ClearRetained
+	return r
+}
+
 func (m *Operation_WriteThrough) CloneVT() isOperation_Kind {
 	if m == nil {
 		return (*Operation_WriteThrough)(nil)
@@ -3661,6 +3670,25 @@ func (m *Operation_SetGuard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Operation_ClearRetained) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_ClearRetained) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.ClearRetained {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0xf
+	i--
+	dAtA[i] = 0x90
+	return len(dAtA) - i, nil
+}
 func (m *Operation_CheckCreation) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -6054,6 +6082,15 @@ func (m *Operation_SetGuard) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *Operation_ClearRetained) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *Operation_CheckCreation) SizeVT() (n int) {
@@ -11459,6 +11496,27 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Operation_SetGuard{SetGuard: v}
 			}
 			iNdEx = postIndex
+		case 242:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearRetained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &Operation_ClearRetained{ClearRetained: b}
 		case 250:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckCreation", wireType)
@@ -19309,6 +19367,27 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Operation_SetGuard{SetGuard: v}
 			}
 			iNdEx = postIndex
+		case 242:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearRetained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &Operation_ClearRetained{ClearRetained: b}
 		case 250:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckCreation", wireType)

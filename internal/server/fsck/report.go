@@ -28,6 +28,8 @@ type RepairReport struct {
 	PreLossSnapshots []string `json:"pre_loss_snapshots"`
 	// PartialSnapshots has the later ones before that removal that omit names, and may have later saves.
 	PartialSnapshots []string `json:"partial_snapshots"`
+	// Format4Snapshots replaces PreLossSnapshots for a tree with no later whole snapshot before the removal. These record no removals.
+	Format4Snapshots []string `json:"format_4_snapshots"`
 }
 
 // reportLabel starts the lines of Recovery.Output for one field of RepairReport.
@@ -42,6 +44,7 @@ const (
 	labelRelinked   reportLabel = "named again"
 	labelIncomplete reportLabel = "incomplete"
 	labelPreLoss    reportLabel = "last whole snapshot before the loss"
+	labelFormat4    reportLabel = "last snapshot of format 4; check that its time is before the loss"
 	labelPartial    reportLabel = "later snapshot with omissions"
 )
 
@@ -65,7 +68,7 @@ func (recovery *Recovery) GetReport() *RepairReport {
 	return &RepairReport{
 		Lost: listPaths(labelLost), Restored: listPaths(labelRestored), Rebuilt: listPaths(labelRebuilt), Reclaimed: listPaths(labelReclaimed),
 		Undone: listPaths(labelUndone), Relinked: listPaths(labelRelinked), Incomplete: listPaths(labelIncomplete),
-		PreLossSnapshots: listPaths(labelPreLoss), PartialSnapshots: listPaths(labelPartial),
+		PreLossSnapshots: listPaths(labelPreLoss), PartialSnapshots: listPaths(labelPartial), Format4Snapshots: listPaths(labelFormat4),
 	}
 }
 

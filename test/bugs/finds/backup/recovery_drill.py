@@ -88,11 +88,12 @@ def run_drill(simulation):
     for protection in simulation.list_protections():
         print("status:", protection)
     for index, recovery_point in enumerate(recovery_points):
-        snapshot, = re.findall(rf'^last whole snapshot before the loss: "(.*-shot{index})"$', output, re.MULTILINE)
+        snapshot, = re.findall(rf'^last whole snapshot before the loss: "(.*-shot{index}(?:-[0-9a-f]+)?)"$', output, re.MULTILINE)
         shot = f"{remaining}/shot{index}"
         if run_roamfs("restore", remaining + snapshot, shot).returncode != 0:
             require_roamfs("protect", shot, "--clear")
             os.rename(shot, f"{shot}-survivors")
+            snapshot = re.sub(rf"^/shot{index}/", f"/shot{index}-survivors/", snapshot)
             require_roamfs("restore", remaining + snapshot, shot)
         limit = datetime.datetime.fromisoformat(recovery_point[:19] + "+00:00").timestamp()
         for name, (_, list_saves) in WORKLOADS.items():
