@@ -152,6 +152,15 @@ func TestTruncatedFileRegainsItsSizeAtAQuota(t *testing.T) {
 
 		_ = openTestFile(t, scene, os.O_RDONLY).Sync() // It reports that loss.
 
+		for _, length := range []int{size + 1, 3 << 20} {
+			synchronous := openTestFile(t, scene, os.O_WRONLY|os.O_TRUNC|os.O_SYNC)
+			count, err := synchronous.WriteString(strings.Repeat("c", length))
+			if harness.RequireNoError(t, synchronous.Close()); count != size || !errors.Is(err, syscall.EDQUOT) {
+				t.Fatalf("a synchronous overwrite wrote %d of %d bytes and gave %v, expected %d and EDQUOT", count, length, err, size)
+			}
+			expectContent("a larger synchronous overwrite", strings.Repeat("c", size))
+		}
+
 		// A database rolls a refused transaction back in this way.
 		file := openTestFile(t, scene, os.O_RDWR)
 		_, err := file.WriteAt([]byte("dddd"), int64(size)-2)
@@ -172,6 +181,34 @@ func TestQuotaRefusesEachAdditionAndNoRenameInsideItsTree(t *testing.T) {
 	}
 	requireScript(t, show, `mv scene inner; mv inner/scene .; ln scene ../outside/link; mv scene renamed; touch ../outside/marker`)
 	waitForUsage(t, show+"/../outside", 3, 1, map[string]uint64{}) // The renamed file still counts at its first name.
+}
+
+func TestScheduledSnapshotBecomesNoOrdinaryTreeAtAQuota(t *testing.T) {
+	show := startFullQuota(t, 1000)
+	requireScript(t, show, `"$0" protect ../outside/tree --into .`)
+	harness.WaitUntil(t, "the snapshot exists", func() error {
+		if output, exists := runScript(show, 0, "ls -d *Z-tree"); !exists {
+			return errors.New(output)
+		}
+		return nil
+	})
+	for _, script := range []string{`"$0" unseal *Z-tree`, `mv *Z-tree kept`} {
+		expectScriptFailure(t, show, 0, script, "uota exceeded")
+	}
+	requireScript(t, show, `"$0" unseal --remove *Z-tree`)
+}
+
+// Both commands involve only vancouver's files and directories.
+func TestCutOfAnotherSiteEndsNoQuotaAndNoForcedRestore(t *testing.T) {
+	cluster := startClusterForUsers(t, buildTrashTopology(2))
+	top := cluster.GetPath("vancouver-1")
+	requireScript(t, top, `mkdir show shot; touch shot/scene shot/notes; truncate -s 2M show/cache; for path in show shot; do "$0" hold $path --at vancouver; done; "$0" seal shot --as snapshot
+		rm shot/scene; for path in show/cache shot/notes; do "$0" hold $path --at tokyo; done; "$0" quota set show --bytes 1MiB; touch outside`)
+	waitForResult(t, "a create fails", syscall.EDQUOT, func(attempt int) error { return os.Mkdir(fmt.Sprint(top, "/show/", attempt), 0o755) })
+	cluster.RunSimCommand("partition", "vancouver", "tokyo")
+	expectErrno(t, "a rename into the tree", os.Rename(top+"/outside", top+"/show/outside"), syscall.EDQUOT)
+	waitForResult(t, "the other site's file is unreachable", syscall.EHOSTUNREACH, func(int) error { return unix.Stat(top+"/shot/notes", new(unix.Stat_t)) })
+	requireScript(t, top, `"$0" restore snapshot shot --force; test -e shot/scene`)
 }
 
 func TestQuotaForgetsARemovedSite(t *testing.T) {

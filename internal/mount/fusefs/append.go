@@ -22,7 +22,7 @@ var errUncountedPart = fmt.Errorf("a short write has stored more bytes than its 
 func (fs *fileSystem) writeInOrder(request request) (err error) {
 	input, data := fusedev.ParseInput[fuse.WriteIn](request.Request)
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return fs.writeFile(request, nil)
+		return fs.writeFile(request, len(data), nil)
 	}
 	if input.Flags&syscall.O_DIRECT == 0 { // An asynchronous write may not have the inode's lock, and a truncation waits for it.
 		finishGuard := fs.cache.GuardSize(uninterruptible, request.id)
@@ -34,10 +34,30 @@ func (fs *fileSystem) writeInOrder(request request) (err error) {
 	if err == nil {
 		err = fs.writePart(request, input, len(data))
 	}
+	if errors.Is(err, syscall.EDQUOT) {
+		if length := fs.getRegainableLength(input); length > 0 {
+			data = data[:length]
+			err = fs.writePart(request, input, length)
+		}
+	}
 	if err != nil && fs.mayContinue(request, len(data)) {
 		fs.failSplitWrite(request, input, len(data), err)
 	}
 	return err
+}
+
+// getRegainableLength returns the short count for a write that a quota has refused: the bytes that a truncated file may regain, or 0. The write
+// had no effect if it has O_DSYNC, so the overwrite would leave the file empty. With O_DIRECT, the later parts may be in flight.
+func (fs *fileSystem) getRegainableLength(input *fuse.WriteIn) int {
+	handle, isVolumeHandle := fs.getHandle(input.Fh).(*volume.Handle)
+	if !isVolumeHandle || input.Flags&(syscall.O_DSYNC|syscall.O_DIRECT) != syscall.O_DSYNC {
+		return 0
+	}
+	size := handle.GetRegainableSize(uninterruptible)
+	if size <= input.Offset || size-input.Offset >= uint64(input.Size) {
+		return 0
+	}
+	return int(size - input.Offset)
 }
 
 // writePart is writeFile for a WRITE of length bytes that bypasses the page cache. After the failure of a later part, a synchronous
@@ -49,10 +69,10 @@ func (fs *fileSystem) writePart(request request, input *fuse.WriteIn, length int
 		return *err
 	}
 	if !fs.getSplitWrite(request.id).mayBeContinuedBy(request, input) {
-		return fs.writeFile(request, nil)
+		return fs.writeFile(request, length, nil)
 	}
 	continuation := &volume.Continuation{IsNewCall: func() bool { return fs.isFirstPart(request, input, length) }}
-	err := fs.writeFile(request, continuation)
+	err := fs.writeFile(request, length, continuation)
 	if err != nil && continuation.IsApplied && !continuation.IsNewCall() && !isSubmitting(request, input) {
 		file.unreportedError.Store(&err)
 		file.hasUncountedPart.Store(true)

@@ -90,8 +90,10 @@ func (reply directReply) WriteVector(parts [][]byte) {
 	reply.Request.WriteVector(parts)
 }
 
-func (fs *fileSystem) writeFile(request request, continuation *volume.Continuation) error {
+// writeFile writes the first length bytes of request.
+func (fs *fileSystem) writeFile(request request, length int, continuation *volume.Continuation) error {
 	input, data := fusedev.ParseInput[fuse.WriteIn](request.Request)
+	data = data[:length]
 	handle := fs.getHandle(input.Fh)
 	fusedev.NewOutput[fuse.WriteOut](request.Request).Size = uint32(len(data))
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 { // The kernel writes back pages of a shared mapping.
