@@ -222,6 +222,27 @@ func TestCreateOpensFileThatAnotherMountCreated(t *testing.T) {
 	}
 }
 
+// The kernel would store the size of a CREATE even after a later one.
+func TestCreateOfAMappedFileBecomesAnOpen(t *testing.T) {
+	mount := startMount(t)
+	mount.addFile("temporary", "old")
+	mapping := mount.mapForStores(mount.openFile("temporary", os.O_RDWR), 3)
+	mount.expectSize("other", -1)
+	mount.writeRemotely("other", "") // Names get no timeout after a recall.
+	mount.takeCounts()
+	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, IsHeld: true}, func() {
+		if err := openAndClose(mount.getPath("frame"), os.O_CREATE|os.O_WRONLY); err != nil {
+			t.Error(err)
+		}
+	}, func() { mount.callDaemon("RenameName", [2]string{"temporary", "frame"}) })
+	if counts := mount.takeCounts().Requests; counts[fusedev.OpCreate] != 1 || counts[fusedev.OpOpen] != 1 {
+		t.Errorf("received %d CREATE and %d OPEN requests, expected 1 of each", counts[fusedev.OpCreate], counts[fusedev.OpOpen])
+	}
+	if content, err := readMapping(mapping); err != nil || string(content) != "old" {
+		t.Errorf("the mapping has %q (error %v), expected %q", content, err, "old")
+	}
+}
+
 func TestSignalInterruptsBlockingLock(t *testing.T) {
 	mount := startMount(t)
 	// flock(1) interrupts its own call with a timer signal, and then exits with status 1.

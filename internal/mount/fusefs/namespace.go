@@ -45,7 +45,13 @@ func (fs *fileSystem) fillInode(name kernelcache.Name, output *fuse.EntryOut, gr
 func (fs *fileSystem) fillCreatedInode(request request, name kernelcache.Name, output *fuse.EntryOut, attributes volume.Attributes) {
 	attributes.Expiry = 0
 	time.Sleep(fs.cache.GetChangeDelay(&attributes))
-	fs.fillInode(name, output, new(fs.cache.BeginGrant()), &attributes)
+	grant := fs.cache.BeginGrant()
+	if request.Opcode == fusedev.OpCreate {
+		grant.SetCreator(request.Pid)
+	}
+	if fs.fillInode(name, output, &grant, &attributes); grant.NeedsFinish() {
+		request.finishGrant(&grant)
+	}
 	fs.cache.RecordMutation(request.getThread(), name)
 }
 

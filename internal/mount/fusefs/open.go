@@ -144,7 +144,7 @@ func (fs *fileSystem) createOrOpen(request request, name volume.Name, input *fus
 		if entry.Attributes.ID == 0 {
 			continue
 		}
-		if err := request.checkOpenAccess(&entry.Attributes, input.Flags); err != nil {
+		if err := cmp.Or(request.checkOpenAccess(&entry.Attributes, input.Flags), fs.cache.PrepareCreateReply(entry.Attributes.ID)); err != nil {
 			return nil, entry.Attributes, err
 		}
 		if handle, attributes, err := fs.openInode(request, entry.Attributes.ID, input.Flags); !errors.Is(err, syscall.ESTALE) {

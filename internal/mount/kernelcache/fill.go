@@ -108,9 +108,12 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 		isCovered = node.pages.isFinishingLookups || cache.extendCover(file, &node.pages, expiry, invalidationCount)
 		current.isCovered, current.isOutdated, writeNumber = isCovered, false, node.pages.writeNumber
 	})
-	if isDrained {
+	switch {
+	case isDrained:
 		return 0, nil
-	} else if !cache.checkWriteLease(file, current) || !isCovered {
+	case !cache.checkWriteLease(file, current):
+		return 0, cache.getMissingWriteLeaseError(file)
+	case !isCovered:
 		return 0, errNotCovered
 	}
 	uncover := func() { cache.updateNode(file, func(*node) { current.isCovered = false }) }

@@ -37,6 +37,8 @@ type Grant struct {
 	// receiver is that of SetReceiver, or 0. sizeStore is nil unless that thread may store a new size of a file.
 	receiver  procfs.Thread
 	sizeStore *LockedCall
+	// isSizeImposed states that the kernel cannot ignore the reply.
+	isSizeImposed bool
 	// showsLinkCount states that the reply may be the result of a stat(2). readCallKind is that of its Requester.
 	showsLinkCount bool
 	readCallKind   func() CallKind

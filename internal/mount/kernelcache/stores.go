@@ -131,7 +131,7 @@ func (cache *Cache) checkWriteLease(file uint64, current *fill) bool {
 	var isNeeded bool
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
-		isNeeded = pages.storerCount > 0 && !current.isWriteLeaseDenied && !pages.isRecallBlocked()
+		isNeeded = pages.storerCount > 0 && !current.isWriteLeaseDenied
 		current.lacksWriteLease = current.lacksWriteLease && isNeeded
 	})
 	if !isNeeded {
@@ -140,6 +140,18 @@ func (cache *Cache) checkWriteLease(file uint64, current *fill) bool {
 	isHeld := cache.backend.RetainWriteLease(file)
 	cache.updateNode(file, func(*node) { current.lacksWriteLease, current.isCovered = !isHeld, current.isCovered && isHeld })
 	return isHeld
+}
+
+// getMissingWriteLeaseError returns the result of a READ that lacks the write lease. It cannot wait if that lease waits for a recall,
+// the recall for a truncation, and the truncation for its page. The kernel repeats a read-ahead, and a page fault once.
+func (cache *Cache) getMissingWriteLeaseError(file uint64) error {
+	err := errNotCovered
+	cache.updateNode(file, func(node *node) {
+		if node.pages.isRecallBlocked() {
+			err = errLockedCallBlocked
+		}
+	})
+	return err
 }
 
 // acquireWriteLease does nothing unless current, which may be nil, lacks that lease. A file that cannot be written stays readable.

@@ -49,6 +49,16 @@ func (inode *Inode) Open(thread *Thread, serve func()) {
 	inode.dropPages(thread, 0, noEnd)
 }
 
+// Create is open(2) with O_CREAT of a name that the kernel takes for missing. The reply has the attributes of this inode.
+func (inode *Inode) Create(thread *Thread, serve func(*Request) (Attributes, error)) (err error) {
+	var reply Attributes
+	inode.sendRequest(thread, "CREATE", func(request *Request) { reply, err = serve(request) })
+	if err == nil {
+		inode.changeAttributes(thread, reply, math.MaxUint64)
+	}
+	return err
+}
+
 // Close is munmap(2) and then close(2) of the only descriptor. RELEASE follows the end of each READ.
 func (inode *Inode) Close(thread *Thread, serve func()) {
 	inode.visitPages(thread, 0, noEnd, func(found *page) { inode.writeBack(thread, found) })

@@ -133,15 +133,46 @@ func (sim *simulation) store(thread *kernelmodel.Thread) {
 
 // openAndMap uses a descriptor and a mapping of its own for a few accesses.
 func (sim *simulation) openAndMap(thread *kernelmodel.Thread) {
-	kind := kernelcache.HandleKind{IsWritable: true, MayStore: true, Opener: procfs.Thread(thread.GetVisibleID())}
+	sim.useMapping(thread, (*simulation).load, (*simulation).store)
+}
+
+// openAndExtend follows another mount's append, which changes the size that the other threads get. It then extends the mapped file itself.
+func (sim *simulation) openAndExtend(thread *kernelmodel.Thread) {
+	sim.appendRemotely(thread)
+	thread.Sleep(thread.DrawDuration(20 * time.Millisecond))
+	extensions := []operation{(*simulation).extend, (*simulation).allocate, (*simulation).append}
+	sim.useMapping(thread, (*simulation).load, extensions[thread.Random.IntN(len(extensions))], (*simulation).store)
+}
+
+// createExisting opens the file with O_CREAT by a name that another mount has just given it, and closes it.
+func (sim *simulation) createExisting(thread *kernelmodel.Thread) {
+	kind := kernelcache.HandleKind{IsWritable: true, IsCreated: true, Opener: procfs.Thread(thread.GetVisibleID())}
+	err := sim.inode.Create(thread, func(request *kernelmodel.Request) (kernelmodel.Attributes, error) {
+		return mount{sim.owner}.openExisting(request, kind)
+	})
+	if kind.IsCreated = err == nil; !kind.IsCreated { // The kernel repeats the call after ESTALE.
+		sim.walkPath(thread)
+		sim.openHandle(thread, kind)
+	}
+	sim.inode.Close(thread, func() { sim.cache.Release(fileID, kind) })
+}
+
+func (sim *simulation) openHandle(thread *kernelmodel.Thread, kind kernelcache.HandleKind) {
 	sim.inode.Open(thread, func() {
 		grant := sim.cache.BeginGrant()
 		attributes, _ := sim.owner.fetchContent(false)
 		grant.Open(&attributes, kind)
 	})
+}
+
+// useMapping opens and maps the file, repeats operations a few times, and closes it.
+func (sim *simulation) useMapping(thread *kernelmodel.Thread, operations ...operation) {
+	kind := kernelcache.HandleKind{IsWritable: true, MayStore: true, Opener: procfs.Thread(thread.GetVisibleID())}
+	sim.openHandle(thread, kind)
 	for range 1 + thread.Random.IntN(4) {
-		sim.load(thread)
-		sim.store(thread)
+		for _, runOperation := range operations {
+			runOperation(sim, thread)
+		}
 		thread.Sleep(thread.DrawDuration(50 * time.Millisecond))
 	}
 	sim.inode.Close(thread, func() { sim.cache.Release(fileID, kind) })
@@ -161,6 +192,11 @@ func (sim *simulation) overwrite(thread *kernelmodel.Thread) {
 
 func (sim *simulation) truncate(thread *kernelmodel.Thread) {
 	sim.checkChange("ftruncate", sim.inode.SetAttributes(thread, kernelmodel.Change{Size: new(sim.drawSize(thread))}))
+}
+
+// extend must not run beside other extensions, after which it could reduce the size.
+func (sim *simulation) extend(thread *kernelmodel.Thread) {
+	sim.checkChange("ftruncate", sim.inode.SetAttributes(thread, kernelmodel.Change{Size: new(sim.history.getCurrent().getSize() + kernelmodel.BlockSize)}))
 }
 
 func (sim *simulation) allocate(thread *kernelmodel.Thread) {

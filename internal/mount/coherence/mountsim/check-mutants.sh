@@ -36,6 +36,10 @@ check_mutant imposed-size-ignored RandomRuns/modes/starved 'the saved blocks are
 check_mutant replied-size-ignored RandomRuns/opens/preempted 'lost data|zeros in a mapping' \
   mount/kernelcache/repliedsize.go 'grant.receiver = procfs.Thread(thread)' '_ = thread'
 
+check_mutant created-size-ignored RandomRuns/creations/idle 'lost data|zeros in a mapping' \
+  mount/kernelcache/repliedsize.go 'err = errCreateOfMappedFile' '_ = errCreateOfMappedFile' \
+  mount/kernelcache/grant.go 'grant.recordRepliedSize(nodeID, &node.pages, attributes)' ''
+
 check_mutant link-count-unordered RandomRuns/links/idle 'missed link' \
   mount/kernelcache/attributes.go 'unlink != nil && attributes.LinkCount' 'false && attributes.LinkCount'
 

@@ -74,6 +74,23 @@ func (mount mount) LookUp(request *kernelmodel.Request) (kernelmodel.Attributes,
 	return convertAttributes(&attributes, timeout), nil
 }
 
+func (mount mount) openExisting(request *kernelmodel.Request, kind kernelcache.HandleKind) (kernelmodel.Attributes, error) {
+	openGrant := mount.cache.BeginGrant()
+	if err := mount.cache.PrepareCreateReply(fileID); err != nil {
+		return kernelmodel.Attributes{}, err
+	}
+	attributes, _ := mount.fetchContent(false)
+	replied := attributes
+	replied.Expiry = 0
+	time.Sleep(mount.cache.GetChangeDelay(&replied))
+	grant := mount.cache.BeginGrant()
+	grant.SetCreator(request.Thread)
+	grant.AddInode(fragment.RootID, &replied)
+	finishGrant(request, &grant)
+	openGrant.Open(&attributes, kind)
+	return convertAttributes(&replied, 0), nil
+}
+
 func (mount mount) beginLockedCall(request *kernelmodel.Request) *kernelcache.LockedCall {
 	call := mount.cache.BeginLockedCall(fileID, request.Thread, request.Unique)
 	request.SetReplyHook(call.RecordReply)

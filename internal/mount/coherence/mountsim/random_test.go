@@ -91,7 +91,13 @@ var workloads = map[string]workload{
 		handles: []kernelcache.HandleKind{readWrite},
 		threads: [][]operation{{(*sim).changeMode}, {(*sim).store, (*sim).load}, {(*sim).stat}, {(*sim).appendRemotely}},
 	},
-	"opens": {threads: openingThreads},
+	"opens":          {threads: openingThreads},
+	"opens-extended": {threads: [][]operation{{(*sim).openAndExtend}, {(*sim).stat, (*sim).walkPath}, {(*sim).stat, (*sim).walkPath}}},
+	"creations":      {threads: [][]operation{{(*sim).openAndMap}, {(*sim).createExisting}, {(*sim).appendRemotely}}, knownKinds: []violationKind{earlyEnd}}, // That is a SIGBUS (336).
+	"extensions": {
+		handles: []kernelcache.HandleKind{readWrite},
+		threads: [][]operation{{(*sim).extend}, {(*sim).store}, {(*sim).stat, (*sim).walkPath}, {(*sim).readRemotely}},
+	},
 	"locked": {
 		handles: []kernelcache.HandleKind{appending}, hasLock: true,
 		threads: [][]operation{
@@ -146,7 +152,7 @@ func checkSeeds(t *testing.T, load workload, machine machine) {
 		sim := runSimulation(t, load, machine.stalls, seed)
 		callCount += sim.callCount
 		for _, found := range sim.violations {
-			if !slices.Contains(machine.knownKinds, found.kind) {
+			if !slices.Contains(machine.knownKinds, found.kind) && !slices.Contains(load.knownKinds, found.kind) {
 				t.Errorf("seed %d: %s", seed, found.message)
 				if *stopPattern != "" && regexp.MustCompile(*stopPattern).MatchString(found.message) {
 					return
@@ -172,6 +178,17 @@ func TestKnownIssuesAreReproduced(t *testing.T) {
 		"336":        {workloads["appends"], "preempted", failedFault},
 	} {
 		t.Run(name, func(t *testing.T) { findViolation(t, issue.load, machines[issue.machine], issue.kind) })
+	}
+}
+
+// In these seeds, a recall waits for a stalled truncation, and that for a READ which lacks the write lease.
+func TestBlockedRecallLetsNoPageBecomeDirty(t *testing.T) {
+	for _, seed := range []uint64{396, 568, 606, 854} {
+		for _, found := range runSimulation(t, workloads["extensions"], machines["paused"].stalls, seed).violations {
+			if found.kind == lostData {
+				t.Errorf("seed %d: %s", seed, found.message)
+			}
+		}
 	}
 }
 

@@ -66,6 +66,8 @@ type workload struct {
 	isUntraceable bool
 	// pageLimit, unless it is 0, is the argument of kernelcache.Cache.SetPageLimit.
 	pageLimit uint64
+	// knownKinds are the known issues that the workload has on any machine.
+	knownKinds []violationKind
 }
 
 // simulation is one run. The scheduler's mutex guards it.
