@@ -56,3 +56,22 @@ Otherwise each direct read takes one more system call.
 
 **Tests.** `TestReadIntoAMappingOfAnotherMountIsNotLost`, `TestReadIntoAMappingSurvivesADropOfItsPages`, `TestNoReadIntoAMappingIsLost`, `TestDirectReadOfACachedHandleIntoAMappingIsNotLost`, `TestReadIntoAWriteOnlyMappingSucceeds`, `TestReadsSucceedBesideMappingsThatCannotBeTheirDestination`.
 `asynchronous_read_into_mapping_is_lost.py` now repeats a read after `EINTR`.
+
+## An attempt to report the loss
+
+The proof above assumes that the mount sees only requests. A prototype also inspected the file's last four openers in `/proc` at each write-back, and reported a loss of stores if a condition held. It was not kept.
+Each cell counts 25 runs with `pread` of 256 KiB from ext4 with `O_DIRECT` (Linux 7.3.0-fc-v892, shared cores). Only the first program loses bytes without the prototype: in 22 and 19 of 25 runs.
+
+| Condition | Read into the mapping beside an `mmap` | False `EIO`: read into private memory, copy, `msync` | False `EIO`: such a read beside `msync` | False `EIO`: read into the mapping beside `msync` |
+|---|---|---|---|---|
+| An opener has a readable `O_DIRECT` descriptor of another device | 25 errors | 25 | 25 | 25 |
+| And a thread waits in a read of it | 25 errors | 0 | 18 | 25 |
+| And its buffer is in the mapping | 22 errors, 1 silent loss | 0 | 0 | 20 |
+| And the mount is dropping pages, or a thread is in `mmap` | 21 errors, no silent loss | 0 | 0 | 0 |
+
+The last condition was accurate here, but:
+
+- Every program pays for it. An unlock with 4 MiB of dirty pages and 64 idle threads took 1.08 s instead of 0.09 s. The drop at the end of a lease has no such time, so that would bring back stale pages (311).
+  One inspection for each drop would be cheaper, but no request tells where the drop of an `mmap` begins. That was not built.
+- It cannot see AIO, io_uring, a read that ends before the inspection, or a source that reads directly without `O_DIRECT`. `read_of_other_file_system_into_mapping_is_lost.py` still lost all bytes without an error.
+- Where `/proc/PID/maps` needs `mmap_lock`, the `mmap` holds that until the write-back is answered. No such kernel was run.

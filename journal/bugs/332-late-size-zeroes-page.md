@@ -58,7 +58,7 @@ sleeps outside `truncate_pagecache`, has exited, or has run for 1 ms. The model 
 
 **Cost.** Nothing for an unchanged size. Otherwise one record, and a read of `/proc` if another thread opens the file or more than four records collect. A page fault beside such a stall can get `SIGBUS` (336): 3 of those 600 runs did.
 
-**What remains.** An untraceable thread shows no state, and the model still loses a store with one. Run time is no proof on a hypervisor that hides its pauses. A CREATE is not recorded, and an own extension keeps the padded page that the late truncation zeroes.
+**What remains.** An untraceable thread shows no state, and the model still loses a store with one. Run time is no proof on a hypervisor that hides its pauses.
 
 ## A stalled `fallocate` of the same mount
 
@@ -75,3 +75,30 @@ A recall that waits for a resize lets a READ through without the write lease aft
 The kernel then also no longer zeroes what a mapping has stored past the old end, so the padded page is dropped before the extension.
 
 **Cost.** One notification for each extension of a file that is open with `O_RDWR`: 143 and 225 µs for each call instead of 75 and 139, alternately on shared cores. Under stalls, `locked` had 187 wrong positions (310) in 600 runs instead of 141, and without stalls none.
+
+## A CREATE that opens an existing file
+
+I had thought that this needs a stall. The model's new workload `creations` lost stores in 80 of 150 runs without one: the kernel stores the size of a CREATE even after a later one, and the reply kept no padded page from becoming data.
+In reality the kernel must know the inode under another name, so another mount must rename or link it between the LOOKUP and the CREATE. The workload does that at each call.
+
+| Option | Runs that lost a store | Runs with a page fault that found an early end of file |
+|---|---|---|
+| Before | 370 of 750, and 66 showed zeros | 15 |
+| Record the size, as for a GETATTR | 1 of 750 | 8 |
+| The same, and the marker in the reply, as for a LINK. Not chosen: it waits for the inode's lock, which a CREATE does not hold. | 0 of 750 | 2 |
+| `ESTALE` for each inode that the kernel knows. Not chosen: the kernel repeats a call only once, so plain races of renames could fail it. | 0 of 750 | 0 |
+| Record the size, and `ESTALE` if the file may be mapped | 3 of 2,500 | 17 |
+| **The same, and a revocation if the size has changed by the thread's return** | 0 of 5,000 | 12 |
+
+**What remains.** A page fault beside that call can get `SIGBUS` (336): about 600 did in those 5,000 runs. An untraceable caller's size is not recorded. An `open` whose one repetition is used up gives `ESTALE`.
+
+**Tests.** `creations`, its mutant `created-size-ignored`, and `TestCreateOfAMappedFileBecomesAnOpen`. The loss was not reproduced on a real kernel.
+
+## The mount's own `ftruncate`
+
+The new workloads `extensions` and `opens-extended` saved no wrong bytes in 6,000 runs with stalls: `PrepareResize` already drops the padded page and raises the size first.
+But 9 of those runs had a dirty page without the write lease, as seed 55 of `mixed/preempted` did. A recall that had waited 250 ms for a stalled truncation let a READ through without that lease.
+
+**Fix.** That READ fails instead, which also ends the wait. The kernel repeats a read-ahead, and a page fault once. None of the same 6,000 runs had such a page, and 8 page faults got `SIGBUS` instead of 4.
+
+**Test.** `TestBlockedRecallLetsNoPageBecomeDirty`.
