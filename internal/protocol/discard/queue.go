@@ -3,6 +3,7 @@ package discard
 import (
 	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -39,6 +40,8 @@ type candidate struct {
 	freedExtents  []*pb.Extent
 	freedRowBytes uint64
 	isHeld        bool
+	// contentCounts has the number of entries with each of freedExtents, if that is known.
+	contentCounts map[fragment.ExtentID]uint32
 }
 
 func (search *search) newQueue(owner userKey, class pb.DiscardClass) *queue {
@@ -98,7 +101,9 @@ func (queue *queue) fetchCandidates() {
 			received = append(received, &candidate{DiscardCandidate: described, shard: uint32(index)})
 		}
 	}
-	search.inspectCandidates(received)
+	if search.inspectCandidates(received); search.deferred != nil {
+		search.countContents(received)
+	}
 	for _, next := range received {
 		shard := &queue.shards[next.shard]
 		if shard.lastNumber = next.Number; len(next.freedExtents) > 0 || next.freedRowBytes > 0 {

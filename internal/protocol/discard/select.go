@@ -2,9 +2,11 @@
 //
 // Invariants of a selection:
 //   - Each entry frees space on the node: rows of a shard that it has, or an extent on an online disk that only the trash keeps.
+//     The entries that share an extent are selected together, at the turn of the last, unless maxDeferredCount precede that.
 //   - It is empty unless the trash can end the lack, and has no entry beyond those that do.
 //   - Each entry is of the user whose trash is then the largest, and the first of that user by pb.DiscardClass and time.
 //     An entry that frees its space only in a few seconds keeps its turn, so that no later one goes instead.
+//     For its entries without content, which have the paths of those that stay, only the user's rows on the node count.
 package discard
 
 import (
@@ -45,6 +47,8 @@ type Node interface {
 type Demand struct {
 	ByteCount           uint64
 	HasExtents, HasRows bool
+	// IsOptional states that no write waits for it.
+	IsOptional bool
 }
 
 // Entry is a selected trash entry.
@@ -127,6 +131,10 @@ type search struct {
 	isIncomplete bool
 	// isCounted has the extents of the entries that are selected so far.
 	isCounted map[fragment.ExtentID]bool
+	// deferred has the entries of each extent that a later entry has too. It is nil if the search ignores that.
+	// deferredCount counts those whose extent is not counted yet.
+	deferred      map[fragment.ExtentID][]*deferredEntry
+	deferredCount int
 }
 
 // userKey has the fields of a pb.TrashUsage.
@@ -137,30 +145,49 @@ type user struct {
 	userKey
 	// byteCount is the size of its trash at the site, without the selected entries.
 	byteCount uint64
-	queue     *queue
+	// extentBytes is the part of that in extents, and localRowBytes the size of the rows that the node stores.
+	extentBytes, localRowBytes uint64
+	queue                      *queue
 }
 
 // Select returns the entries whose discard meets demand. It changes nothing.
 func (selector *Selector) Select(node Node, demand Demand) Selection {
-	search := &search{Selector: selector, node: node, demand: demand, isCounted: map[fragment.ExtentID]bool{}}
-	users := search.listUsers()
+	exact := &search{Selector: selector, node: node, demand: demand, deferred: map[fragment.ExtentID][]*deferredEntry{}}
+	if selection := exact.selectEntries(); len(selection.Entries) > 0 || exact.deferredCount == 0 {
+		return selection
+	}
+	// An entry that shares an extent was out of reach. The discard of the earlier ones brings its turn.
+	return (&search{Selector: selector, node: node, demand: demand}).selectEntries()
+}
+
+func (search *search) selectEntries() Selection {
+	search.isCounted = map[fragment.ExtentID]bool{}
+	demand, users := search.demand, search.listUsers()
 	var entries []Entry
 	for byteCount := uint64(0); byteCount < demand.ByteCount && len(entries) < maxSelectedCount; {
-		if len(users) == 0 {
+		if len(users) == 0 || search.deferredCount > maxDeferredCount {
 			return Selection{IsIncomplete: search.isIncomplete}
 		}
 		largest := slices.MaxFunc(users, func(a, b *user) int { return cmp.Compare(a.byteCount, b.byteCount) })
-		next := search.takeNextCandidate(largest)
+		next := largest.queue.takeCandidate()
 		if next == nil {
-			users = slices.DeleteFunc(users, func(other *user) bool { return other == largest })
+			if !search.startNextClass(largest) {
+				users = slices.DeleteFunc(users, func(other *user) bool { return other == largest })
+			}
 			continue
 		}
-		largest.byteCount -= min(largest.byteCount, demand.sumBytes(next.ExtentBytes, next.RowBytes))
-		if entry := search.countCandidate(next, largest.queue.queueKey); entry.ByteCount > 0 {
+		largest.subtractCandidate(next, demand)
+		for _, entry := range search.countCandidate(next, largest.queue.queueKey) {
 			entries, byteCount = append(entries, entry), byteCount+entry.ByteCount
 		}
 	}
 	return Selection{entries, search.isIncomplete}
+}
+
+func (owner *user) subtractCandidate(next *candidate, demand Demand) {
+	owner.byteCount -= min(owner.byteCount, demand.sumBytes(next.ExtentBytes, next.RowBytes))
+	owner.extentBytes -= min(owner.extentBytes, next.ExtentBytes)
+	owner.localRowBytes -= min(owner.localRowBytes, next.freedRowBytes)
 }
 
 func (demand Demand) sumBytes(extentBytes, rowBytes uint64) (byteCount uint64) {
@@ -183,50 +210,76 @@ func (search *search) callShards(requests []*pb.TrashRequest) []*pb.TrashReply {
 
 // listUsers returns those with a trash, by uid. It returns none if all their entries would not meet the demand.
 func (search *search) listUsers() (users []*user) {
-	requests, byteCounts, totalBytes := make([]*pb.TrashRequest, search.shardCount), map[userKey]uint64{}, uint64(0)
+	requests, usersByKey, totalBytes := make([]*pb.TrashRequest, search.shardCount), map[userKey]*user{}, uint64(0)
 	for shard := range requests {
 		requests[shard] = &pb.TrashRequest{Kind: &pb.TrashRequest_ListUsage{ListUsage: true}}
 	}
-	for _, reply := range search.callShards(requests) {
+	for shard, reply := range search.callShards(requests) {
 		for _, usage := range reply.GetUsage() {
-			byteCounts[userKey{usage.Site, usage.Uid}] += search.demand.sumBytes(usage.ExtentBytes, usage.RowBytes)
+			key := userKey{usage.Site, usage.Uid}
+			if usersByKey[key] == nil {
+				usersByKey[key] = &user{userKey: key, queue: search.newQueue(key, pb.DiscardClass_DISCARD_CLASS_SUPERSEDED)}
+			}
+			owner := usersByKey[key]
+			owner.byteCount += search.demand.sumBytes(usage.ExtentBytes, usage.RowBytes)
+			if owner.extentBytes += usage.ExtentBytes; search.node.HasReplica(uint32(shard)) {
+				owner.localRowBytes += usage.RowBytes
+			}
 			totalBytes += search.demand.sumBytes(usage.MaxExtentBytes, usage.RowBytes)
 		}
 	}
 	if totalBytes < search.demand.ByteCount {
 		return nil
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(byteCounts), func(a, b userKey) int { return cmp.Or(cmp.Compare(a.site, b.site), cmp.Compare(a.uid, b.uid)) }) {
+	for _, key := range slices.SortedFunc(maps.Keys(usersByKey), func(a, b userKey) int { return cmp.Or(cmp.Compare(a.site, b.site), cmp.Compare(a.uid, b.uid)) }) {
 		if key.site == 0 || search.demand.HasExtents {
-			users = append(users, &user{userKey: key, byteCount: byteCounts[key]})
+			users = append(users, usersByKey[key])
 		}
 	}
 	return users
 }
 
-// takeNextCandidate returns the next entry of owner that is of use to the node, or nil.
-func (search *search) takeNextCandidate(owner *user) *candidate {
-	if owner.queue == nil {
-		owner.queue = search.newQueue(owner.userKey, pb.DiscardClass_DISCARD_CLASS_SUPERSEDED)
-	}
-	for {
-		if next := owner.queue.takeCandidate(); next != nil || owner.queue.class == pb.DiscardClass_DISCARD_CLASS_WITHOUT_CONTENT {
-			return next
+// startNextClass follows the last candidate of a class of owner. It returns false if owner has no further one.
+func (search *search) startNextClass(owner *user) bool {
+	switch owner.queue.class {
+	case pb.DiscardClass_DISCARD_CLASS_WITHOUT_CONTENT:
+		return false
+	case pb.DiscardClass_DISCARD_CLASS_LAST_VERSION:
+		// The extents that stay would lose their paths for fewer bytes than they have.
+		if search.demand.IsOptional && search.demand.HasExtents && owner.extentBytes > owner.localRowBytes {
+			return false
 		}
-		owner.queue = search.newQueue(owner.userKey, owner.queue.class+1)
+		owner.byteCount = min(owner.byteCount, owner.localRowBytes)
 	}
+	owner.queue = search.newQueue(owner.userKey, owner.queue.class+1)
+	return true
 }
 
-// countCandidate counts each extent once in a selection, because several entries can have it.
-func (search *search) countCandidate(next *candidate, key queueKey) Entry {
-	entry := Entry{
+// countCandidate returns the entries that the selection gets with next: none, or next after the deferred ones that share an extent
+// which it frees. It counts each extent once.
+func (search *search) countCandidate(next *candidate, key queueKey) (entries []Entry) {
+	current := &deferredEntry{Entry: Entry{
 		Site: key.site, Shard: next.shard, Number: next.Number, Class: key.class,
 		ByteCount: next.freedRowBytes, IsHeld: next.isHeld, Extents: next.freedExtents, KeepsOrphan: next.KeepsOrphan,
-	}
+	}}
 	for _, extent := range next.freedExtents {
-		if id := fragment.GetExtentID(extent); !search.isCounted[id] {
-			search.isCounted[id], entry.ByteCount = true, entry.ByteCount+uint64(extent.Length)
+		id := fragment.GetExtentID(extent)
+		switch earlier := search.deferred[id]; {
+		case search.isCounted[id]:
+		case len(earlier)+1 < int(next.contentCounts[id]):
+			search.deferred[id], search.deferredCount = append(earlier, current), search.deferredCount+1
+		default:
+			search.isCounted[id], current.ByteCount = true, current.ByteCount+uint64(extent.Length)
+			search.deferredCount -= len(earlier)
+			for _, other := range earlier {
+				if !other.isSelected {
+					other.isSelected, entries = true, append(entries, other.Entry)
+				}
+			}
 		}
 	}
-	return entry
+	if current.isSelected = current.ByteCount > 0; current.isSelected {
+		entries = append(entries, current.Entry)
+	}
+	return entries
 }

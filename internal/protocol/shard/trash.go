@@ -121,6 +121,10 @@ func (trash *trashManager) serveLocalRequest(request *pb.TrashRequest, senderSit
 		}
 	case *pb.TrashRequest_FindExisting:
 		reply.ExistingNumbers = slices.DeleteFunc(slices.Clone(kind.FindExisting.GetNumbers()), func(number uint64) bool { return trash.view.GetTrashEntry(number) == nil })
+	case *pb.TrashRequest_CountContents:
+		for _, extent := range kind.CountContents.GetExtents() {
+			reply.ContentCounts = append(reply.ContentCounts, trash.view.CountTrashContents(extent))
+		}
 	case *pb.TrashRequest_Discard:
 		if !trash.IsFormatActive(format.Version5) {
 			return makeErrno(syscall.ENOSYS)

@@ -216,6 +216,7 @@ func (trash *trashManager) listCandidates(list *pb.ListDiscardCandidates, reply 
 func (trash *trashManager) describeCandidate(entry *pb.TrashEntry, class pb.DiscardClass) *pb.DiscardCandidate {
 	candidate := &pb.DiscardCandidate{Number: entry.Key.Number, TimeNs: entry.TimeNs, IsRecent: trash.isRecent(entry) && entry.SharedBytes < entry.ExtentBytes}
 	candidate.ExtentBytes, candidate.RowBytes = getChargedBytes(entry)
+	candidate.IsShared = entry.SharedBytes > 0
 	if class == pb.DiscardClass_DISCARD_CLASS_LAST_VERSION {
 		candidate.RowBytes -= min(candidate.RowBytes, state.MakeTombstone(entry).RowBytes)
 	}

@@ -15,6 +15,9 @@ import (
 // trashKeyBytes is about what the state database needs for a row of the trash, without its value.
 const trashKeyBytes = 32
 
+// maxCountedContents bounds the rows that CountTrashContents reads.
+const maxCountedContents = 64
+
 // computeTrashRowBytes returns the size of the rows of entry in tableTrash and tableTrashName.
 func computeTrashRowBytes(entry *pb.TrashEntry) uint64 {
 	return uint64(entry.SizeVT() + len(entry.Link.Name) + 2*trashKeyBytes)
@@ -173,6 +176,15 @@ func (view View) listContentExtents(entry *pb.TrashEntry, number uint64) []*pb.E
 		return nil
 	}
 	return fragment.ListReplicatedExtents(view.getTrashContentRow(number).Slices)
+}
+
+// CountTrashContents returns the number of entries that have extent at this site. Those with one LinkedContent count once.
+func (view View) CountTrashContents(extent *pb.Extent) (count uint32) {
+	view.rows.Scan(makeKey(tableTrashExtent, extent.GetMount(), extent.GetSequence()), nil, func(_, _ []byte) bool {
+		count++
+		return count < maxCountedContents
+	})
+	return count
 }
 
 // GetTrashBytes sums TrashEntry.extent_bytes without TrashEntry.shared_bytes, which a discard may not free.

@@ -519,6 +519,7 @@ type TrashRequest struct {
 	//	*TrashRequest_Discard
 	//	*TrashRequest_Announce
 	//	*TrashRequest_FindExisting
+	//	*TrashRequest_CountContents
 	Kind isTrashRequest_Kind `protobuf_oneof:"kind"`
 	// foreign_discards accompanies discard. The shard has the other sites empty these entries.
 	ForeignDiscards []*TrashKey `protobuf:"bytes,465,rep,name=foreign_discards,json=foreignDiscards,proto3" json:"foreign_discards,omitempty"`
@@ -660,6 +661,15 @@ func (x *TrashRequest) GetFindExisting() *TrashNumbers {
 	return nil
 }
 
+func (x *TrashRequest) GetCountContents() *TrashExtents {
+	if x != nil {
+		if x, ok := x.Kind.(*TrashRequest_CountContents); ok {
+			return x.CountContents
+		}
+	}
+	return nil
+}
+
 func (x *TrashRequest) GetForeignDiscards() []*TrashKey {
 	if x != nil {
 		return x.ForeignDiscards
@@ -719,6 +729,11 @@ type TrashRequest_FindExisting struct {
 	FindExisting *TrashNumbers `protobuf:"bytes,464,opt,name=find_existing,json=findExisting,proto3,oneof"`
 }
 
+type TrashRequest_CountContents struct {
+	// count_contents asks for the number of stored contents that have each of these extents. Only a node sends it, from format 5 on.
+	CountContents *TrashExtents `protobuf:"bytes,466,opt,name=count_contents,json=countContents,proto3,oneof"`
+}
+
 func (*TrashRequest_ListDirectories) isTrashRequest_Kind() {}
 
 func (*TrashRequest_ListEntries) isTrashRequest_Kind() {}
@@ -739,6 +754,52 @@ func (*TrashRequest_Announce) isTrashRequest_Kind() {}
 
 func (*TrashRequest_FindExisting) isTrashRequest_Kind() {}
 
+func (*TrashRequest_CountContents) isTrashRequest_Kind() {}
+
+type TrashExtents struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Extents       []*Extent              `protobuf:"bytes,1,rep,name=extents,proto3" json:"extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashExtents) Reset() {
+	*x = TrashExtents{}
+	mi := &file_trash_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashExtents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashExtents) ProtoMessage() {}
+
+func (x *TrashExtents) ProtoReflect() protoreflect.Message {
+	mi := &file_trash_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashExtents.ProtoReflect.Descriptor instead.
+func (*TrashExtents) Descriptor() ([]byte, []int) {
+	return file_trash_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TrashExtents) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
 type TrashNumbers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Numbers       []uint64               `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
@@ -748,7 +809,7 @@ type TrashNumbers struct {
 
 func (x *TrashNumbers) Reset() {
 	*x = TrashNumbers{}
-	mi := &file_trash_proto_msgTypes[5]
+	mi := &file_trash_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +821,7 @@ func (x *TrashNumbers) String() string {
 func (*TrashNumbers) ProtoMessage() {}
 
 func (x *TrashNumbers) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[5]
+	mi := &file_trash_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +834,7 @@ func (x *TrashNumbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashNumbers.ProtoReflect.Descriptor instead.
 func (*TrashNumbers) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{5}
+	return file_trash_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TrashNumbers) GetNumbers() []uint64 {
@@ -799,7 +860,7 @@ type TrashUsage struct {
 
 func (x *TrashUsage) Reset() {
 	*x = TrashUsage{}
-	mi := &file_trash_proto_msgTypes[6]
+	mi := &file_trash_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +872,7 @@ func (x *TrashUsage) String() string {
 func (*TrashUsage) ProtoMessage() {}
 
 func (x *TrashUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[6]
+	mi := &file_trash_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +885,7 @@ func (x *TrashUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashUsage.ProtoReflect.Descriptor instead.
 func (*TrashUsage) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{6}
+	return file_trash_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TrashUsage) GetUid() uint32 {
@@ -878,7 +939,7 @@ type ListDiscardCandidates struct {
 
 func (x *ListDiscardCandidates) Reset() {
 	*x = ListDiscardCandidates{}
-	mi := &file_trash_proto_msgTypes[7]
+	mi := &file_trash_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +951,7 @@ func (x *ListDiscardCandidates) String() string {
 func (*ListDiscardCandidates) ProtoMessage() {}
 
 func (x *ListDiscardCandidates) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[7]
+	mi := &file_trash_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +964,7 @@ func (x *ListDiscardCandidates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDiscardCandidates.ProtoReflect.Descriptor instead.
 func (*ListDiscardCandidates) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{7}
+	return file_trash_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListDiscardCandidates) GetUid() uint32 {
@@ -963,14 +1024,16 @@ type DiscardCandidate struct {
 	// are_rows_held states the same of its inline content.
 	AreRowsHeld bool `protobuf:"varint,7,opt,name=are_rows_held,json=areRowsHeld,proto3" json:"are_rows_held,omitempty"`
 	// keeps_orphan states that its file outlasts it, so its extents are freed only some seconds after its discard.
-	KeepsOrphan   bool `protobuf:"varint,8,opt,name=keeps_orphan,json=keepsOrphan,proto3" json:"keeps_orphan,omitempty"`
+	KeepsOrphan bool `protobuf:"varint,8,opt,name=keeps_orphan,json=keepsOrphan,proto3" json:"keeps_orphan,omitempty"`
+	// is_shared states that another entry may have some of extents.
+	IsShared      bool `protobuf:"varint,9,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiscardCandidate) Reset() {
 	*x = DiscardCandidate{}
-	mi := &file_trash_proto_msgTypes[8]
+	mi := &file_trash_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1045,7 @@ func (x *DiscardCandidate) String() string {
 func (*DiscardCandidate) ProtoMessage() {}
 
 func (x *DiscardCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[8]
+	mi := &file_trash_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1058,7 @@ func (x *DiscardCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCandidate.ProtoReflect.Descriptor instead.
 func (*DiscardCandidate) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{8}
+	return file_trash_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiscardCandidate) GetNumber() uint64 {
@@ -1054,6 +1117,13 @@ func (x *DiscardCandidate) GetKeepsOrphan() bool {
 	return false
 }
 
+func (x *DiscardCandidate) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
+}
+
 type ListTrash struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// links is sorted by directory and name. An empty name matches all.
@@ -1067,7 +1137,7 @@ type ListTrash struct {
 
 func (x *ListTrash) Reset() {
 	*x = ListTrash{}
-	mi := &file_trash_proto_msgTypes[9]
+	mi := &file_trash_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1149,7 @@ func (x *ListTrash) String() string {
 func (*ListTrash) ProtoMessage() {}
 
 func (x *ListTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[9]
+	mi := &file_trash_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1162,7 @@ func (x *ListTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrash.ProtoReflect.Descriptor instead.
 func (*ListTrash) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{9}
+	return file_trash_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListTrash) GetLinks() []*ParentLink {
@@ -1135,13 +1205,14 @@ type TrashReply struct {
 	// time_ns answers list_directories too. It is the leader's wall time.
 	TimeNs          int64    `protobuf:"fixed64,463,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	ExistingNumbers []uint64 `protobuf:"varint,464,rep,packed,name=existing_numbers,json=existingNumbers,proto3" json:"existing_numbers,omitempty"`
+	ContentCounts   []uint32 `protobuf:"varint,465,rep,packed,name=content_counts,json=contentCounts,proto3" json:"content_counts,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TrashReply) Reset() {
 	*x = TrashReply{}
-	mi := &file_trash_proto_msgTypes[10]
+	mi := &file_trash_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1224,7 @@ func (x *TrashReply) String() string {
 func (*TrashReply) ProtoMessage() {}
 
 func (x *TrashReply) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[10]
+	mi := &file_trash_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1237,7 @@ func (x *TrashReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashReply.ProtoReflect.Descriptor instead.
 func (*TrashReply) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{10}
+	return file_trash_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TrashReply) GetDirectories() []uint64 {
@@ -1253,6 +1324,13 @@ func (x *TrashReply) GetExistingNumbers() []uint64 {
 	return nil
 }
 
+func (x *TrashReply) GetContentCounts() []uint32 {
+	if x != nil {
+		return x.ContentCounts
+	}
+	return nil
+}
+
 // DiscardTrash deletes those of the numbered entries that exist.
 type DiscardTrash struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1267,7 +1345,7 @@ type DiscardTrash struct {
 
 func (x *DiscardTrash) Reset() {
 	*x = DiscardTrash{}
-	mi := &file_trash_proto_msgTypes[11]
+	mi := &file_trash_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1357,7 @@ func (x *DiscardTrash) String() string {
 func (*DiscardTrash) ProtoMessage() {}
 
 func (x *DiscardTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[11]
+	mi := &file_trash_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1370,7 @@ func (x *DiscardTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardTrash.ProtoReflect.Descriptor instead.
 func (*DiscardTrash) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{11}
+	return file_trash_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DiscardTrash) GetNumbers() []uint64 {
@@ -1329,7 +1407,7 @@ type PeerTrash struct {
 
 func (x *PeerTrash) Reset() {
 	*x = PeerTrash{}
-	mi := &file_trash_proto_msgTypes[12]
+	mi := &file_trash_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1419,7 @@ func (x *PeerTrash) String() string {
 func (*PeerTrash) ProtoMessage() {}
 
 func (x *PeerTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[12]
+	mi := &file_trash_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1432,7 @@ func (x *PeerTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerTrash.ProtoReflect.Descriptor instead.
 func (*PeerTrash) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{12}
+	return file_trash_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerTrash) GetSite() uint32 {
@@ -1416,7 +1494,7 @@ const file_trash_proto_rawDesc = "" +
 	"\fextent_bytes\x18\x03 \x01(\x04R\vextentBytes\"\\\n" +
 	"\fTrashContent\x12%\n" +
 	"\x0einline_content\x18\x01 \x01(\fR\rinlineContent\x12%\n" +
-	"\x06slices\x18\x02 \x03(\v2\r.roamfs.SliceR\x06slices\"\xd0\x04\n" +
+	"\x06slices\x18\x02 \x03(\v2\r.roamfs.SliceR\x06slices\"\x90\x05\n" +
 	"\fTrashRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12+\n" +
 	"\x10list_directories\x18\x02 \x01(\x06H\x00R\x0flistDirectories\x126\n" +
@@ -1430,9 +1508,12 @@ const file_trash_proto_rawDesc = "" +
 	"\x0flist_candidates\x18\xcd\x03 \x01(\v2\x1d.roamfs.ListDiscardCandidatesH\x00R\x0elistCandidates\x121\n" +
 	"\adiscard\x18\xce\x03 \x01(\v2\x14.roamfs.DiscardTrashH\x00R\adiscard\x120\n" +
 	"\bannounce\x18\xcf\x03 \x01(\v2\x11.roamfs.PeerTrashH\x00R\bannounce\x12<\n" +
-	"\rfind_existing\x18\xd0\x03 \x01(\v2\x14.roamfs.TrashNumbersH\x00R\ffindExisting\x12<\n" +
+	"\rfind_existing\x18\xd0\x03 \x01(\v2\x14.roamfs.TrashNumbersH\x00R\ffindExisting\x12>\n" +
+	"\x0ecount_contents\x18\xd2\x03 \x01(\v2\x14.roamfs.TrashExtentsH\x00R\rcountContents\x12<\n" +
 	"\x10foreign_discards\x18\xd1\x03 \x03(\v2\x10.roamfs.TrashKeyR\x0fforeignDiscardsB\x06\n" +
-	"\x04kind\"(\n" +
+	"\x04kind\"8\n" +
+	"\fTrashExtents\x12(\n" +
+	"\aextents\x18\x01 \x03(\v2\x0e.roamfs.ExtentR\aextents\"(\n" +
 	"\fTrashNumbers\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\x9c\x01\n" +
 	"\n" +
@@ -1448,7 +1529,7 @@ const file_trash_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x1b\n" +
 	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\x12)\n" +
 	"\x10requires_extents\x18\x05 \x01(\bR\x0frequiresExtents\x12\x12\n" +
-	"\x04site\x18\x06 \x01(\rR\x04site\"\x91\x02\n" +
+	"\x04site\x18\x06 \x01(\rR\x04site\"\xae\x02\n" +
 	"\x10DiscardCandidate\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12!\n" +
@@ -1457,11 +1538,12 @@ const file_trash_proto_rawDesc = "" +
 	"\aextents\x18\x05 \x03(\v2\x0e.roamfs.ExtentR\aextents\x12\x1b\n" +
 	"\tis_recent\x18\x06 \x01(\bR\bisRecent\x12\"\n" +
 	"\rare_rows_held\x18\a \x01(\bR\vareRowsHeld\x12!\n" +
-	"\fkeeps_orphan\x18\b \x01(\bR\vkeepsOrphan\"\x7f\n" +
+	"\fkeeps_orphan\x18\b \x01(\bR\vkeepsOrphan\x12\x1b\n" +
+	"\tis_shared\x18\t \x01(\bR\bisShared\"\x7f\n" +
 	"\tListTrash\x12(\n" +
 	"\x05links\x18\x01 \x03(\v2\x12.roamfs.ParentLinkR\x05links\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x120\n" +
-	"\x13includes_tombstones\x18\xcc\x03 \x01(\bR\x12includesTombstones\"\xe4\x03\n" +
+	"\x13includes_tombstones\x18\xcc\x03 \x01(\bR\x12includesTombstones\"\x8c\x04\n" +
 	"\n" +
 	"TrashReply\x12 \n" +
 	"\vdirectories\x18\x01 \x03(\x06R\vdirectories\x12,\n" +
@@ -1478,7 +1560,8 @@ const file_trash_proto_rawDesc = "" +
 	"candidates\x12+\n" +
 	"\x11forgotten_time_ns\x18\xce\x03 \x01(\x10R\x0fforgottenTimeNs\x12\x18\n" +
 	"\atime_ns\x18\xcf\x03 \x01(\x10R\x06timeNs\x12*\n" +
-	"\x10existing_numbers\x18\xd0\x03 \x03(\x04R\x0fexistingNumbers\"b\n" +
+	"\x10existing_numbers\x18\xd0\x03 \x03(\x04R\x0fexistingNumbers\x12&\n" +
+	"\x0econtent_counts\x18\xd1\x03 \x03(\rR\rcontentCounts\"b\n" +
 	"\fDiscardTrash\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12\x19\n" +
 	"\aemptied\x18\xcc\x03 \x03(\x04R\aemptied\x12\x1d\n" +
@@ -1511,7 +1594,7 @@ func file_trash_proto_rawDescGZIP() []byte {
 }
 
 var file_trash_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_trash_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_trash_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_trash_proto_goTypes = []any{
 	(TrashReason)(0),              // 0: roamfs.TrashReason
 	(DiscardClass)(0),             // 1: roamfs.DiscardClass
@@ -1520,47 +1603,50 @@ var file_trash_proto_goTypes = []any{
 	(*LinkedContent)(nil),         // 4: roamfs.LinkedContent
 	(*TrashContent)(nil),          // 5: roamfs.TrashContent
 	(*TrashRequest)(nil),          // 6: roamfs.TrashRequest
-	(*TrashNumbers)(nil),          // 7: roamfs.TrashNumbers
-	(*TrashUsage)(nil),            // 8: roamfs.TrashUsage
-	(*ListDiscardCandidates)(nil), // 9: roamfs.ListDiscardCandidates
-	(*DiscardCandidate)(nil),      // 10: roamfs.DiscardCandidate
-	(*ListTrash)(nil),             // 11: roamfs.ListTrash
-	(*TrashReply)(nil),            // 12: roamfs.TrashReply
-	(*DiscardTrash)(nil),          // 13: roamfs.DiscardTrash
-	(*PeerTrash)(nil),             // 14: roamfs.PeerTrash
-	(*TrashKey)(nil),              // 15: roamfs.TrashKey
-	(*ParentLink)(nil),            // 16: roamfs.ParentLink
-	(*Inode)(nil),                 // 17: roamfs.Inode
-	(*Slice)(nil),                 // 18: roamfs.Slice
-	(*Extent)(nil),                // 19: roamfs.Extent
+	(*TrashExtents)(nil),          // 7: roamfs.TrashExtents
+	(*TrashNumbers)(nil),          // 8: roamfs.TrashNumbers
+	(*TrashUsage)(nil),            // 9: roamfs.TrashUsage
+	(*ListDiscardCandidates)(nil), // 10: roamfs.ListDiscardCandidates
+	(*DiscardCandidate)(nil),      // 11: roamfs.DiscardCandidate
+	(*ListTrash)(nil),             // 12: roamfs.ListTrash
+	(*TrashReply)(nil),            // 13: roamfs.TrashReply
+	(*DiscardTrash)(nil),          // 14: roamfs.DiscardTrash
+	(*PeerTrash)(nil),             // 15: roamfs.PeerTrash
+	(*TrashKey)(nil),              // 16: roamfs.TrashKey
+	(*ParentLink)(nil),            // 17: roamfs.ParentLink
+	(*Inode)(nil),                 // 18: roamfs.Inode
+	(*Slice)(nil),                 // 19: roamfs.Slice
+	(*Extent)(nil),                // 20: roamfs.Extent
 }
 var file_trash_proto_depIdxs = []int32{
-	15, // 0: roamfs.TrashEntry.key:type_name -> roamfs.TrashKey
-	16, // 1: roamfs.TrashEntry.link:type_name -> roamfs.ParentLink
+	16, // 0: roamfs.TrashEntry.key:type_name -> roamfs.TrashKey
+	17, // 1: roamfs.TrashEntry.link:type_name -> roamfs.ParentLink
 	0,  // 2: roamfs.TrashEntry.reason:type_name -> roamfs.TrashReason
-	17, // 3: roamfs.TrashEntry.inode:type_name -> roamfs.Inode
-	17, // 4: roamfs.TrashEntry.directory:type_name -> roamfs.Inode
+	18, // 3: roamfs.TrashEntry.inode:type_name -> roamfs.Inode
+	18, // 4: roamfs.TrashEntry.directory:type_name -> roamfs.Inode
 	3,  // 5: roamfs.TrashEntry.linked_content:type_name -> roamfs.LinkedContentKey
-	18, // 6: roamfs.TrashContent.slices:type_name -> roamfs.Slice
-	11, // 7: roamfs.TrashRequest.list_entries:type_name -> roamfs.ListTrash
-	9,  // 8: roamfs.TrashRequest.list_candidates:type_name -> roamfs.ListDiscardCandidates
-	13, // 9: roamfs.TrashRequest.discard:type_name -> roamfs.DiscardTrash
-	14, // 10: roamfs.TrashRequest.announce:type_name -> roamfs.PeerTrash
-	7,  // 11: roamfs.TrashRequest.find_existing:type_name -> roamfs.TrashNumbers
-	15, // 12: roamfs.TrashRequest.foreign_discards:type_name -> roamfs.TrashKey
-	1,  // 13: roamfs.ListDiscardCandidates.class:type_name -> roamfs.DiscardClass
-	19, // 14: roamfs.DiscardCandidate.extents:type_name -> roamfs.Extent
-	16, // 15: roamfs.ListTrash.links:type_name -> roamfs.ParentLink
-	2,  // 16: roamfs.TrashReply.entries:type_name -> roamfs.TrashEntry
-	5,  // 17: roamfs.TrashReply.content:type_name -> roamfs.TrashContent
-	19, // 18: roamfs.TrashReply.extents:type_name -> roamfs.Extent
-	8,  // 19: roamfs.TrashReply.usage:type_name -> roamfs.TrashUsage
-	10, // 20: roamfs.TrashReply.candidates:type_name -> roamfs.DiscardCandidate
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 6: roamfs.TrashContent.slices:type_name -> roamfs.Slice
+	12, // 7: roamfs.TrashRequest.list_entries:type_name -> roamfs.ListTrash
+	10, // 8: roamfs.TrashRequest.list_candidates:type_name -> roamfs.ListDiscardCandidates
+	14, // 9: roamfs.TrashRequest.discard:type_name -> roamfs.DiscardTrash
+	15, // 10: roamfs.TrashRequest.announce:type_name -> roamfs.PeerTrash
+	8,  // 11: roamfs.TrashRequest.find_existing:type_name -> roamfs.TrashNumbers
+	7,  // 12: roamfs.TrashRequest.count_contents:type_name -> roamfs.TrashExtents
+	16, // 13: roamfs.TrashRequest.foreign_discards:type_name -> roamfs.TrashKey
+	20, // 14: roamfs.TrashExtents.extents:type_name -> roamfs.Extent
+	1,  // 15: roamfs.ListDiscardCandidates.class:type_name -> roamfs.DiscardClass
+	20, // 16: roamfs.DiscardCandidate.extents:type_name -> roamfs.Extent
+	17, // 17: roamfs.ListTrash.links:type_name -> roamfs.ParentLink
+	2,  // 18: roamfs.TrashReply.entries:type_name -> roamfs.TrashEntry
+	5,  // 19: roamfs.TrashReply.content:type_name -> roamfs.TrashContent
+	20, // 20: roamfs.TrashReply.extents:type_name -> roamfs.Extent
+	9,  // 21: roamfs.TrashReply.usage:type_name -> roamfs.TrashUsage
+	11, // 22: roamfs.TrashReply.candidates:type_name -> roamfs.DiscardCandidate
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_trash_proto_init() }
@@ -1580,6 +1666,7 @@ func file_trash_proto_init() {
 		(*TrashRequest_Discard)(nil),
 		(*TrashRequest_Announce)(nil),
 		(*TrashRequest_FindExisting)(nil),
+		(*TrashRequest_CountContents)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1587,7 +1674,7 @@ func file_trash_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_trash_proto_rawDesc), len(file_trash_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -263,7 +263,9 @@ func (service *Service) measureDemand(target spaceTarget) (demand discard.Demand
 	if level.hasRows {
 		unreclaimedBytes = service.config.Trash.GetUnreclaimedRowBytes()
 	}
-	return discard.Demand{ByteCount: uint64(max(0, target.getMissingBytes(level)-unreclaimedBytes)), HasExtents: level.hasExtents, HasRows: level.hasRows}, unreclaimedBytes
+	return discard.Demand{
+		ByteCount: uint64(max(0, target.getMissingBytes(level)-unreclaimedBytes)), HasExtents: level.hasExtents, HasRows: level.hasRows, IsOptional: target.isOptional,
+	}, unreclaimedBytes
 }
 
 func (service *Service) reclaimRows(ctx context.Context) discardOutcome {
@@ -279,7 +281,8 @@ func (service *Service) reclaimRows(ctx context.Context) discardOutcome {
 func (service *Service) selectTrash(ctx context.Context, demand discard.Demand) discard.Selection {
 	state, startTime := &service.trash, clock.Now()
 	failed := state.failedDemand
-	isKnownFailure := startTime < state.failureExpiresAt && demand.ByteCount >= failed.ByteCount && demand.HasExtents == failed.HasExtents
+	isKnownFailure := startTime < state.failureExpiresAt && demand.ByteCount >= failed.ByteCount && demand.HasExtents == failed.HasExtents &&
+		(demand.IsOptional || !failed.IsOptional)
 	if isKnownFailure || !demand.HasRows && int64(demand.ByteCount) > service.store.GetOnlineBytes() {
 		return discard.Selection{}
 	}
