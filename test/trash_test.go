@@ -238,6 +238,9 @@ func checkRestoreExposesNothing(t *testing.T, local, _ string) {
 		{"rm -r shot/work/docs; chmod 755 shot/work", "shot --since 1h"},
 		{"rm shot/work/docs/secret; chmod 755 shot/work", "shot --since 1h"},
 		{"rm shot/work/docs/secret; chmod 755 shot/work; rm -r shot", "shot --since 1h"},
+		{"rm shot/work/docs/secret; chmod 755 shot/work", "shot/work --since 1h"},
+		{"rm shot/work/docs/secret; chmod 755 shot/work; mv shot/work .", "work --since 1h"},
+		{"mv shot/work/docs/secret shot/work; rm shot/work/secret; chmod 755 shot/work", "shot/work/secret"},
 		{"rm shot/work/docs/secret; mv shot/work/docs shot", "shot --since 1h"},
 		{fmt.Sprint("rm -r shot/work; mkdir -m 700 shot/work; chown ", firstUID, " shot/work"), "shot --since 1h"},
 	} {
@@ -247,6 +250,9 @@ func checkRestoreExposesNothing(t *testing.T, local, _ string) {
 		}
 	}
 	requireScript(t, local, fmt.Sprintf(prepare, 99)+`rm -r shot/work; mkdir -m 700 shot/work; "$0" trash restore shot --since 1h; test -f shot/work/docs/secret`)
+	// Most of the subdirectories are in another shard than the top.
+	requireScript(t, local, `mkdir done; for name in $(seq 12); do mkdir -p shot/$name; done; rm -r shot/*; mv shot done
+"$0" trash restore done/shot --since 1h; test "$(ls done/shot | wc -l)" = 12`)
 }
 
 func checkTrashOutlastsSealing(t *testing.T, local, remote string) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -68,7 +69,7 @@ func (restorer *trashRestorer) explainOmission(ctx context.Context, name *restor
 }
 
 // precedesExposure reports whether a directory of the tree above entry may have admitted more users since its time. A move of the top,
-// which the caller has named, counts only if it cannot be told from a change of the permissions.
+// which the caller has named, does not count.
 func (restorer *trashRestorer) precedesExposure(entry *pb.TrashEntry) bool {
 	for id := entry.Link.Directory; ; {
 		directory, parent := restorer.liveDirectories[id].inode, uint64(0)
@@ -78,7 +79,8 @@ func (restorer *trashRestorer) precedesExposure(entry *pb.TrashEntry) bool {
 			parent = directory.Links[0].Directory
 		}
 		if restorer.isTop[id] {
-			return id == entry.Link.Directory && entry.Directory == nil && entry.TimeNs <= directory.GetExposureTimeNs()
+			isCompared := id == entry.Link.Directory && entry.Directory != nil // wouldExpose knows its permissions.
+			return !isCompared && entry.TimeNs <= fragment.GetOpeningTime(directory)
 		}
 		if directory == nil || entry.TimeNs <= directory.ExposureTimeNs {
 			return directory != nil
@@ -114,7 +116,7 @@ func (search *trashSearch) wouldExpose(entry *pb.TrashEntry, target permission.A
 }
 
 // findExposedEntries returns those of entries, which have the path request.Source, whose return to that path would expose them because
-// other directories have the paths of their ancestors by now.
+// their directory has become more open, or other directories have the paths of their ancestors by now.
 func (restorer *trashRestorer) findExposedEntries(ctx context.Context, entries []*pb.TrashEntry) (map[*pb.TrashEntry]bool, error) {
 	source, target, isExposed := restorer.request.Source, restorer.request.Target, map[*pb.TrashEntry]bool{}
 	lastIndex := len(source.Names) - 1
@@ -122,7 +124,14 @@ func (restorer *trashRestorer) findExposedEntries(ctx context.Context, entries [
 		return isExposed, nil
 	}
 	for _, entry := range entries {
-		for depth, ancestor := lastIndex, entry; ancestor != nil && depth >= 0 && ancestor.Link.Directory != source.Directories[depth]; depth-- {
+		if entry.Directory == nil && entry.Link.Directory == source.Directories[lastIndex] {
+			grants, err := restorer.inspectDirectories(ctx, []uint64{entry.Link.Directory}, pb.Descent_DESCENT_NONE)
+			if err != nil {
+				return nil, err
+			}
+			isExposed[entry] = len(grants) > 0 && entry.TimeNs <= fragment.GetOpeningTime(grants[0].Inode)
+		}
+		for depth, ancestor := lastIndex, entry; ancestor != nil && depth >= 0 && (ancestor == entry || ancestor.Link.Directory != source.Directories[depth]); depth-- {
 			live, err := restorer.volume.GetAttributes(ctx, source.Directories[depth])
 			if err != nil {
 				return nil, err

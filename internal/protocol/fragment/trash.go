@@ -9,3 +9,11 @@ const trashRowBytes = 256
 func GetTrashEntryBytes(entry *pb.TrashEntry) uint64 {
 	return trashRowBytes + entry.ExtentBytes + uint64(entry.Inode.GetInlineLength())
 }
+
+// GetOpeningTime returns the time of the latest change of the permissions of directory that may have admitted more users, or 0. directory may be nil.
+func GetOpeningTime(directory *pb.Inode) int64 {
+	if directory != nil && directory.OpeningTimeNs != nil {
+		return *directory.OpeningTimeNs
+	}
+	return directory.GetExposureTimeNs()
+}

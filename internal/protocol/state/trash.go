@@ -52,9 +52,15 @@ func (edit *change) recordExposure(inode *pb.Inode, before permission.Attributes
 	}
 	change := operation.GetChangeLink()
 	changesParent := change.GetRemoved() != nil && change.Added != nil && change.Added.Directory != change.Removed.Directory
-	if changesParent || permission.MayAdmitMoreUsers(before, permission.GetAttributes(inode)) {
-		inode.ExposureTimeNs = max(inode.ExposureTimeNs, edit.timeNs)
+	switch {
+	case permission.MayAdmitMoreUsers(before, permission.GetAttributes(inode)):
+		inode.OpeningTimeNs = nil
+	case !changesParent:
+		return
+	case edit.state.IsFormatActive(format.Version5):
+		inode.OpeningTimeNs = new(fragment.GetOpeningTime(inode))
 	}
+	inode.ExposureTimeNs = max(inode.ExposureTimeNs, edit.timeNs)
 }
 
 // getRemover returns TrashEntry.remover.
@@ -88,6 +94,7 @@ func copyAttributes(inode *pb.Inode) *pb.Inode {
 	return (&pb.Inode{
 		Id: inode.Id, DataVersion: inode.DataVersion, Mode: inode.Mode, Uid: inode.Uid, Gid: inode.Gid, Rdev: inode.Rdev, Size: inode.Size,
 		AtimeNs: inode.AtimeNs, MtimeNs: inode.MtimeNs, Xattrs: inode.Xattrs, InlineLength: inode.InlineLength, ExposureTimeNs: inode.ExposureTimeNs,
+		OpeningTimeNs: inode.OpeningTimeNs,
 	}).CloneVT()
 }
 

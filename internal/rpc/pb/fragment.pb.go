@@ -146,6 +146,8 @@ type Inode struct {
 	Quota *Quota `protobuf:"bytes,280,opt,name=quota,proto3" json:"quota,omitempty"`
 	// exposure_time_ns is that of the latest change of this directory that may have let more users list or search it, or 0.
 	ExposureTimeNs int64 `protobuf:"fixed64,255,opt,name=exposure_time_ns,json=exposureTimeNs,proto3" json:"exposure_time_ns,omitempty"`
+	// opening_time_ns is exposure_time_ns without the moves to another parent. If it is absent, the two are equal. It needs format 5.
+	OpeningTimeNs *int64 `protobuf:"fixed64,461,opt,name=opening_time_ns,json=openingTimeNs,proto3,oneof" json:"opening_time_ns,omitempty"`
 	// removal_run is absent unless the latest change of the entries of this directory was a removal with a trash. It needs format 5.
 	RemovalRun *RemovalRun `protobuf:"bytes,460,opt,name=removal_run,json=removalRun,proto3" json:"removal_run,omitempty"`
 	// regainable_size is the largest size that a truncated file has had, until it has that again, and otherwise 0. No quota
@@ -464,6 +466,13 @@ func (x *Inode) GetQuota() *Quota {
 func (x *Inode) GetExposureTimeNs() int64 {
 	if x != nil {
 		return x.ExposureTimeNs
+	}
+	return 0
+}
+
+func (x *Inode) GetOpeningTimeNs() int64 {
+	if x != nil && x.OpeningTimeNs != nil {
+		return *x.OpeningTimeNs
 	}
 	return 0
 }
@@ -3912,7 +3921,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\xf6\v\n" +
+	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\xb8\f\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3959,11 +3968,13 @@ const file_fragment_proto_rawDesc = "" +
 	"\vis_linkable\x18\xfb\x01 \x01(\bR\n" +
 	"isLinkable\x12$\n" +
 	"\x05quota\x18\x98\x02 \x01(\v2\r.roamfs.QuotaR\x05quota\x12)\n" +
-	"\x10exposure_time_ns\x18\xff\x01 \x01(\x10R\x0eexposureTimeNs\x124\n" +
+	"\x10exposure_time_ns\x18\xff\x01 \x01(\x10R\x0eexposureTimeNs\x12,\n" +
+	"\x0fopening_time_ns\x18\xcd\x03 \x01(\x10H\x00R\ropeningTimeNs\x88\x01\x01\x124\n" +
 	"\vremoval_run\x18\xcc\x03 \x01(\v2\x12.roamfs.RemovalRunR\n" +
 	"removalRun\x12(\n" +
 	"\x0fregainable_size\x18\x99\x02 \x01(\x04R\x0eregainableSize\x120\n" +
-	"\x13inheritance_version\x18\x9a\x02 \x01(\x04R\x12inheritanceVersion\"`\n" +
+	"\x13inheritance_version\x18\x9a\x02 \x01(\x04R\x12inheritanceVersionB\x12\n" +
+	"\x10_opening_time_ns\"`\n" +
 	"\n" +
 	"RemovalRun\x12\x18\n" +
 	"\aremover\x18\x01 \x01(\x06R\aremover\x12\x14\n" +
@@ -4392,6 +4403,7 @@ func file_fragment_proto_init() {
 		return
 	}
 	file_protection_proto_init()
+	file_fragment_proto_msgTypes[0].OneofWrappers = []any{}
 	file_fragment_proto_msgTypes[20].OneofWrappers = []any{
 		(*Operation_SetAttributes)(nil),
 		(*Operation_SetXattr)(nil),

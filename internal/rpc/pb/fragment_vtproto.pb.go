@@ -107,6 +107,10 @@ func (m *Inode) CloneVT() *Inode {
 		}
 		r.ForeignTrash = tmpContainer
 	}
+	if rhs := m.OpeningTimeNs; rhs != nil {
+		tmpVal := *rhs
+		r.OpeningTimeNs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1361,6 +1365,14 @@ func (m *Inode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OpeningTimeNs != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.OpeningTimeNs))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe9
 	}
 	if m.RemovalRun != nil {
 		size, err := m.RemovalRun.MarshalToSizedBufferVT(dAtA[:i])
@@ -5239,6 +5251,9 @@ func (m *Inode) SizeVT() (n int) {
 		l = m.RemovalRun.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OpeningTimeNs != nil {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7657,6 +7672,17 @@ func (m *Inode) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 461:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpeningTimeNs", wireType)
+			}
+			var v int64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.OpeningTimeNs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15542,6 +15568,17 @@ func (m *Inode) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 461:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpeningTimeNs", wireType)
+			}
+			var v int64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.OpeningTimeNs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
