@@ -139,6 +139,8 @@ Each file has one decision or bug, with the options, their measurements and what
 - [What a restore from the trash lacks](trash-restore.md)
 - [The trash and free space](trash-space.md)
 - [An unlock saves what its lock protected](unlock-saves-stores.md)
+- [What the fixes since e8c9515e cost together](cost-of-format-5-fixes.md)
+- [Leads without a bug number](open-leads.md)
 
 ## Bugs
 
@@ -518,3 +520,26 @@ Each file has one decision or bug, with the options, their measurements and what
 - [934: retiring a site lost a file that another site had open](bugs/934-retired-site-loses-open-file.md)
 - [960: a repeated copy skipped the replicas of an offline disk](bugs/960-repeated-copy-skips-offline-replicas.md)
 - [961: after an upgrade, a replacement disk was refused](bugs/961-replacement-disk-is-refused-after-upgrade.md)
+- [An unlock succeeded although the stores under its lock were discarded](bugs/873-unlock-hides-loss.md)
+- [The fix of 873 let a reader in WAL mode mix two snapshots](bugs/873-wal-reader-loses-snapshot.md)
+- [Bug 924, open: commands can stop a shard's deletions for 90 s](bugs/924-commands-delay-deletions.md)
+- [Bug 940: `restore --force` failed beside an unreachable file](bugs/940-forced-restore-in-cut.md)
+- [Bug 941: `prefetch --files-from` ran out of descriptors](bugs/941-prefetch-descriptors.md)
+- [Bug 942: a larger overwrite with `O_SYNC` left a file empty at a quota](bugs/942-synchronous-overwrite-at-quota.md)
+- [Bug 943: snapshots dropped an unreachable sealed tree without an omission](bugs/943-unreachable-sealed-tree.md)
+- [Bug 944: snapshots stayed in their tree after a cut](bugs/944-displaced-name-collision.md)
+- [Bug 945: a `chmod` did not restrict the snapshots of a replaced policy](bugs/945-replaced-policy-guard.md)
+- [Bug 946: quotas miscounted a user's scheduled snapshots](bugs/946-retained-bytes.md)
+- [Bug 947: the repair named no snapshot of format 4](bugs/947-pre-loss-snapshot-of-format-4.md)
+- [Bug 948: in a cut, renames entered a full quota](bugs/948-rename-into-quota-in-cut.md)
+- [Bug 949: `protect` and `unseal` added any tree to a full quota](bugs/949-scheduled-snapshot-enters-quota.md)
+- [Bug 950: a restarted node served extents to an evicted mount](bugs/950-extents-after-missed-eviction.md)
+- [Bug 951: tree commands acted on covered files after a remote rename](bugs/951-renamed-mount-point.md)
+- [Bug 952: a truncated sparse file is exempt from byte quotas (open)](bugs/952-truncated-file-ends-quota.md)
+- [Bug 953: the snapshot that the repair named was moved seconds later](bugs/953-named-snapshot-moves.md)
+- [962: going back to format 4's program during an import deleted replicas](bugs/962-rollback-during-import-deletes-replicas.md)
+- [963: a failed disk whose replicas had been copied blocked a rebuild](bugs/963-repaired-disk-blocks-rebuild.md)
+- [964, 965: a disk whose reads block stopped `fsck` and the node's start](bugs/964-stalled-disk-hangs-fsck-and-start.md)
+- [966: `fsck --repair` skipped busy shards silently](bugs/966-repair-skips-busy-shards.md)
+- [967: a discard took the directories of entries that stayed](bugs/967-discard-removes-directories-of-kept-entries.md)
+- [968: a small lack discarded a whole tree whose copy was in the trash too](bugs/968-discard-of-shared-entries-frees-nothing.md)

@@ -1,0 +1,50 @@
+# Leads without a bug number
+
+Independent testers and developers (models) saw or read these while they worked on bugs 801 to 983. None has a script with a control.
+
+| Area | Lead | Evidence |
+|---|---|---|
+| Core | A WAN outage of 1.5 s refused calls about 3 s after it began. TCP's backoff is the guess. | 4 of 6 tries |
+| Core | A directory that is handed off while its decision is undelivered loses that rename with its old site. | Simulation |
+| Core | `TestPromisesHoldUnderLoadAndFaults` had six calls of 11 to 12 s while four heavy tests shared four cores. | Once |
+| Security | A cluster restore readmits an evicted certificate. | Seen |
+| Disks | Up to 200 MB per node stayed allocated 50 s after all files were deleted, after faults. | Seen |
+| Disks | One corrupt voter and one that is down may end a catch-up. Stalls of 10 s on all replicas at once may fail reads. | Reading |
+| Disks | `node drain` just after `node add` can fail with "add a node first". A site that gives `ENOSPC` shows "healthy". | Seen |
+| Trash | Entries of format 4 with bytes at another site may never be discarded for space. A restore of another site's tree checks no total space. | Reading |
+| Trash | A seal before `upgrade finalize` still hides earlier entries. `site remove` prints `directory:2.2.1/big` below removed directories. | Seen |
+| Backup | `restore` does not warn of a partial snapshot. After a backward clock step, snapshot names may sort wrongly. | Reading |
+| Backup | `site remove` omits an unlinked file that only `O_PATH` holds. | Twice |
+| Commands | A symbolic link below a covered working directory made a command remove the wrong file. `RemoveSealed` of a symbolic link deletes its target. | Once each |
+| Commands | A remote `chmod -R` gives `EBUSY` while frames are moved into the tree. After `seal .`, `unseal .` gives `ENOENT`, unlike e8c9515e. `nosymfollow` is ignored. `chmod -R FILE/` succeeds. Bind mounts of remotely renamed directories give `ESTALE`. | Seen |
+| Quotas | A Go client at another site grew files in a full tree, perhaps within the documented lag. | Once |
+| Mount | A takeover seems not to pass on the count of pages. A checkpoint that loses its locks may corrupt its database. | Reading |
+| Mount | New WAL connections fail with "locking protocol" beside an idle, fenced one. | Seen |
+| Mount | `mountsim` `local/busy`, seed 45, gives a wrong size for `SEEK_END`. | 1 of 30 repetitions |
+| Samba | `smbd` panics at `close.c:1510` when a listing ends the connection. A change from reading is untested. | Twice |
+| Samba | A rename from another connection replaces a file that is open with "deny delete", also at one server. | Seen |
+
+## Checks that got weaker
+
+A second model reviewed each changed test.
+
+| Test | What it no longer covers |
+|---|---|
+| `TestQuotaHoldsAtAllSitesAndLosesNothingSaved` | That a refused overwrite keeps the old content: a truncation now works at a quota (860). |
+| The simulation's model of scheduled snapshots | It accepts any listed omission, and skips the guard of the top directory. |
+| The simulation's crashed mounts | They count as evicted, except in `TestRandomSilentMountsKeepHeldOrphans`. |
+| `finds/admin/sparse_files_overflow_quota` | A quota that is set before the overflow, since 861 refuses that rename. |
+| `finds/admin/scheduled_snapshot_exposes_private_file` | Its race, which `TestSnapshotsFollowTheRestrictionOfAnAncestor` forces instead. |
+
+## Verdicts on the unlisted defects so far
+
+| Rows | Verdict |
+|---|---|
+| U1 to U5, U10 to U18, U20 to U23, U28, U30, U51 | Bugs of the 800s, fixed or listed under their numbers |
+| U41 | Confirmed: 925 |
+| U49 | Detected if the disk has newer segments; otherwise it stands |
+| U19, U42 to U44 | By design, and documented |
+| U26 | By reading, it ends at `upgrade finalize` |
+| U27, U39, U48, U50, U52 to U54, U56 | They stand, by reading |
+| U29, U34, U40 | Missing features |
+| All others | Not examined |
