@@ -102,7 +102,11 @@ func (cache *Cache) GetChangeDelay(attributes *volume.Attributes) (delay time.Du
 // hasPermissions reports whether the kernel's inode has the permissions of attributes, and a link count that is not too low.
 func (sent *sentAttributes) hasPermissions(attributes *volume.Attributes) bool {
 	return sent.permissions == getPermissions(attributes) && sent.skipped == permissions{} && getNow() >= sent.permissionsSettleAt &&
-		(sent.linkCount >= attributes.LinkCount || fragment.IsDirectory(attributes.ID))
+		sent.hasLinkCount(attributes)
+}
+
+func (sent *sentAttributes) hasLinkCount(attributes *volume.Attributes) bool {
+	return sent.linkCount >= attributes.LinkCount || fragment.IsDirectory(attributes.ID)
 }
 
 // mayLackPermissions reports whether the permissions of attributes are new to the kernel, or were in a reply that it may have just ignored.

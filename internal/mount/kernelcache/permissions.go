@@ -59,6 +59,7 @@ func (old permissions) isEquivalent(current permissions, requester Requester) bo
 // skipPermissions makes the kernel ignore the reply with attributes, and reports true, if requester does not need it stored.
 // The kernel then also ignores the replies that are still withheld, so those need a refresh.
 // New owners are always stored, because chmod and a removal from a sticky directory use them without a GETATTR.
+// So is a higher link count from a LOOKUP, because the kernel subtracts the removal of that name, and refuses to link a file whose count is 0.
 func (cache *Cache) skipPermissions(attributes *volume.Attributes, use SizeUse, requester Requester) bool {
 	nodeIDs, current := cache.listNodeIDs(attributes.ID), getPermissions(attributes)
 	if len(nodeIDs) != 1 || use != SizeUnused && use != SizeFromReply {
@@ -69,7 +70,8 @@ func (cache *Cache) skipPermissions(attributes *volume.Attributes, use SizeUse, 
 		sent := &node.sent
 		// A larger size would have to be raised (size.go).
 		maySkip = sent.permissions.uid == current.uid && sent.permissions.gid == current.gid && getNow() >= sent.permissionsSettleAt &&
-			getContentSerial(attributes).size <= sent.content.size && (sent.skipped == permissions{} || sent.skipped == current)
+			getContentSerial(attributes).size <= sent.content.size && (sent.skipped == permissions{} || sent.skipped == current) &&
+			(use != SizeUnused || sent.hasLinkCount(attributes))
 		if isEquivalent = !sent.isUnconfirmed && sent.permissions.isEquivalent(current, requester); maySkip {
 			sent.skipped = current
 		}

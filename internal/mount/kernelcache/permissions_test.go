@@ -73,3 +73,16 @@ func TestLateReplyDoesNotRestoreAnOlderACL(t *testing.T) {
 		t.Errorf("after a later reply the ACL is %q, expected %q", cache.GetSentACL(nodeID), former.ACL)
 	}
 }
+
+func TestLookupDoesNotSkipAHigherLinkCount(t *testing.T) {
+	for _, linkCount := range []uint32{1, 2} {
+		cache := New(lockedDirectoryKernel{}, slog.Default())
+		attributes := volume.Attributes{ID: fragment.NewID(1, 0, 5, false), Mode: syscall.S_IFREG | 0o640, LinkCount: 1}
+		grant := cache.BeginGrant()
+		grant.AddInode(fragment.RootID, &attributes)
+		attributes.LinkCount, attributes.CtimeNs = linkCount, 1
+		if isSkipped := cache.skipPermissions(&attributes, SizeUnused, Requester{}); isSkipped != (linkCount == 1) {
+			t.Errorf("the kernel ignores a reply with %d links: %v, expected %v", linkCount, isSkipped, !isSkipped)
+		}
+	}
+}
