@@ -63,8 +63,7 @@ func (handle *Handle) reliesOnLocks() bool {
 	table.confirmed.mutex.Lock()
 	defer table.confirmed.mutex.Unlock()
 	for dependent := range table.confirmed.dependents {
-		isShareMode := func(lock *pb.Lock) bool { return getLockOwner(lock) == dependent.owner && state.IsShareModeLock(lock) }
-		if dependent.handle == handle && !slices.ContainsFunc(table.confirmed.locks, isShareMode) {
+		if dependent.handle == handle && !table.confirmed.hasShareModeLocked(dependent.owner) {
 			return true
 		}
 	}

@@ -32,12 +32,14 @@ type confirmedLocks struct {
 	generation uint64
 	// unlockedAt is the start of the latest request that may have released or weakened one of locks.
 	unlockedAt clock.Instant
-	// dependents has the handles that rely on each owner's locks.
-	dependents map[lockDependent]struct{}
+	// dependents has the handles that rely on each owner's locks. A value is true if those are a share mode.
+	dependents map[lockDependent]bool
 	// lossCount numbers the losses, and lostOwners has the latest one of each fcntl(2) owner.
 	lossCount  uint64
 	lostOwners map[uint64]*lockLoss
-	// failedHandles have relied on a lost lock. Some may be released.
+	// shareModeLossCount counts the latest consecutive losses that had only share modes.
+	shareModeLossCount uint64
+	// failedHandles have relied on a lost lock other than a share mode. Some may be released.
 	failedHandles []*Handle
 	// uncommitted is nil unless locks has delegated changes that the owner may lack.
 	uncommitted *uncommittedLocks
@@ -70,6 +72,10 @@ func (confirmed *confirmedLocks) hasOwnerLocked(owner lockOwner) bool {
 	return slices.ContainsFunc(confirmed.locks, func(lock *pb.Lock) bool { return getLockOwner(lock) == owner })
 }
 
+func (confirmed *confirmedLocks) hasShareModeLocked(owner lockOwner) bool {
+	return slices.ContainsFunc(confirmed.locks, func(lock *pb.Lock) bool { return getLockOwner(lock) == owner && state.IsShareModeLock(lock) })
+}
+
 func (confirmed *confirmedLocks) hasConflict(requested *pb.Lock) bool {
 	confirmed.mutex.Lock()
 	defer confirmed.mutex.Unlock()
@@ -100,7 +106,7 @@ func (confirmed *confirmedLocks) endRequest() {
 }
 
 func (confirmed *confirmedLocks) pruneDependentsLocked() {
-	maps.DeleteFunc(confirmed.dependents, func(dependent lockDependent, _ struct{}) bool {
+	maps.DeleteFunc(confirmed.dependents, func(dependent lockDependent, _ bool) bool {
 		return dependent.handle.isReleased.Load() || !confirmed.hasOwnerLocked(dependent.owner)
 	})
 }
@@ -119,9 +125,9 @@ func (confirmed *confirmedLocks) addLock(lock *pb.Lock, handle *Handle, inode *p
 
 func (confirmed *confirmedLocks) addDependentLocked(owner lockOwner, handle *Handle) {
 	if confirmed.dependents == nil {
-		confirmed.dependents, confirmed.lostOwners = map[lockDependent]struct{}{}, map[uint64]*lockLoss{}
+		confirmed.dependents, confirmed.lostOwners = map[lockDependent]bool{}, map[uint64]*lockLoss{}
 	}
-	confirmed.dependents[lockDependent{owner, handle}] = struct{}{}
+	confirmed.dependents[lockDependent{owner, handle}] = confirmed.hasShareModeLocked(owner)
 }
 
 // failDependentsLocked reports the loss of all confirmed locks on file to the handles that rely on them.
@@ -129,14 +135,21 @@ func (volume *Volume) failDependentsLocked(file *inodeState) {
 	confirmed := &file.getLockTable().confirmed
 	confirmed.lossCount++
 	loss := &lockLoss{confirmed.lossCount, confirmed.locks, file.mappedDirectory.Load() != 0}
-	for dependent := range confirmed.dependents {
+	hasOnlyShareModes := len(confirmed.dependents) > 0
+	for dependent, isShareMode := range confirmed.dependents {
 		dependent.handle.lockLoss.CompareAndSwap(nil, loss)
-		confirmed.failedHandles = append(confirmed.failedHandles, dependent.handle)
+		if !isShareMode {
+			confirmed.failedHandles, hasOnlyShareModes = append(confirmed.failedHandles, dependent.handle), false
+		}
 	}
 	for _, lock := range confirmed.locks {
+		hasOnlyShareModes = hasOnlyShareModes && state.IsShareModeLock(lock)
 		if !lock.IsFlock {
 			confirmed.lostOwners[lock.Owner] = loss
 		}
+	}
+	if confirmed.shareModeLossCount++; !hasOnlyShareModes {
+		confirmed.shareModeLossCount = 0
 	}
 	if len(confirmed.dependents) > 0 {
 		file.recordLossTime()
@@ -259,6 +272,7 @@ func (handle *Handle) getLockFailure() error {
 
 // checkStoreLocks fails if stores that the kernel writes back through the handle may rely on a lost lock. The kernel names
 // no process, and chooses any mapped handle. So that holds for a handle from before a loss, and while one that had the lock is open.
+// No store relies on a share mode, because smbd maps no file.
 func (handle *Handle) checkStoreLocks() error {
 	table := handle.state.locks.Load()
 	if table == nil {
@@ -268,7 +282,7 @@ func (handle *Handle) checkStoreLocks() error {
 	confirmed.mutex.Lock()
 	defer confirmed.mutex.Unlock()
 	confirmed.failedHandles = slices.DeleteFunc(confirmed.failedHandles, func(failed *Handle) bool { return failed.isReleased.Load() })
-	if confirmed.lossCount > handle.lockLossCount || len(confirmed.failedHandles) > 0 {
+	if confirmed.lossCount-confirmed.shareModeLossCount > handle.lockLossCount || len(confirmed.failedHandles) > 0 {
 		return errLockLost
 	}
 	return nil

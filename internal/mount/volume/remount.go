@@ -126,7 +126,7 @@ func (volume *Volume) exportFile(state *inodeState) *pb.VolumeFile {
 		confirmed.mutex.Lock()
 		defer confirmed.mutex.Unlock()
 		file.Locks, file.LockVersion, file.LockLossCount = confirmed.locks, confirmed.version, confirmed.lossCount
-		file.LostOwners = map[uint64]*pb.LockLoss{}
+		file.ShareModeLossCount, file.LostOwners = confirmed.shareModeLossCount, map[uint64]*pb.LockLoss{}
 		for owner, loss := range confirmed.lostOwners {
 			file.LostOwners[owner] = loss.exportState()
 		}
@@ -304,9 +304,13 @@ func (volume *Volume) importFile(file *pb.VolumeFile) {
 	if len(file.Locks) > 0 || file.LockLossCount > 0 {
 		confirmed := &state.getLockTable().confirmed
 		confirmed.locks, confirmed.version, confirmed.lossCount = file.Locks, file.LockVersion, file.LockLossCount
+		confirmed.shareModeLossCount = file.ShareModeLossCount
+		for dependent := range confirmed.dependents { // importHandle did not have the locks.
+			confirmed.dependents[dependent] = confirmed.hasShareModeLocked(dependent.owner)
+		}
 		volume.importLockStarts(state)
 		if confirmed.dependents == nil {
-			confirmed.dependents, confirmed.lostOwners = map[lockDependent]struct{}{}, map[uint64]*lockLoss{}
+			confirmed.dependents, confirmed.lostOwners = map[lockDependent]bool{}, map[uint64]*lockLoss{}
 		}
 		for owner, loss := range file.LostOwners {
 			confirmed.lostOwners[owner] = importLockLoss(loss)

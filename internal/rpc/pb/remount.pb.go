@@ -1852,8 +1852,10 @@ type VolumeFile struct {
 	LostOwners    map[uint64]*LockLoss `protobuf:"bytes,11,rep,name=lost_owners,json=lostOwners,proto3" json:"lost_owners,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// mapped_directory is the directory of the file once the kernel has had pages of it.
 	MappedDirectory uint64 `protobuf:"fixed64,12,opt,name=mapped_directory,json=mappedDirectory,proto3" json:"mapped_directory,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// share_mode_loss_count counts the latest consecutive losses that had only share modes.
+	ShareModeLossCount uint64 `protobuf:"varint,980,opt,name=share_mode_loss_count,json=shareModeLossCount,proto3" json:"share_mode_loss_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *VolumeFile) Reset() {
@@ -1966,6 +1968,13 @@ func (x *VolumeFile) GetLostOwners() map[uint64]*LockLoss {
 func (x *VolumeFile) GetMappedDirectory() uint64 {
 	if x != nil {
 		return x.MappedDirectory
+	}
+	return 0
+}
+
+func (x *VolumeFile) GetShareModeLossCount() uint64 {
+	if x != nil {
+		return x.ShareModeLossCount
 	}
 	return 0
 }
@@ -2429,7 +2438,7 @@ const file_remount_proto_rawDesc = "" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vis_reported\x18\x03 \x01(\bR\n" +
-	"isReported\"\xcd\x04\n" +
+	"isReported\"\x81\x05\n" +
 	"\n" +
 	"VolumeFile\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
@@ -2446,7 +2455,8 @@ const file_remount_proto_rawDesc = "" +
 	" \x01(\x04R\rlockLossCount\x12C\n" +
 	"\vlost_owners\x18\v \x03(\v2\".roamfs.VolumeFile.LostOwnersEntryR\n" +
 	"lostOwners\x12)\n" +
-	"\x10mapped_directory\x18\f \x01(\x06R\x0fmappedDirectory\x1aO\n" +
+	"\x10mapped_directory\x18\f \x01(\x06R\x0fmappedDirectory\x122\n" +
+	"\x15share_mode_loss_count\x18\xd4\a \x01(\x04R\x12shareModeLossCount\x1aO\n" +
 	"\x0fLostOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.roamfs.LockLossR\x05value:\x028\x01\"Y\n" +

@@ -658,6 +658,7 @@ func (m *VolumeFile) CloneVT() *VolumeFile {
 	r.LockVersion = m.LockVersion
 	r.LockLossCount = m.LockLossCount
 	r.MappedDirectory = m.MappedDirectory
+	r.ShareModeLossCount = m.ShareModeLossCount
 	if rhs := m.Handles; rhs != nil {
 		tmpContainer := make([]*VolumeHandle, len(rhs))
 		for k, v := range rhs {
@@ -2558,6 +2559,13 @@ func (m *VolumeFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShareModeLossCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShareModeLossCount))
+		i--
+		dAtA[i] = 0x3d
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MappedDirectory != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MappedDirectory))
@@ -3677,6 +3685,9 @@ func (m *VolumeFile) SizeVT() (n int) {
 	}
 	if m.MappedDirectory != 0 {
 		n += 9
+	}
+	if m.ShareModeLossCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShareModeLossCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8597,6 +8608,25 @@ func (m *VolumeFile) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MappedDirectory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 980:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareModeLossCount", wireType)
+			}
+			m.ShareModeLossCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShareModeLossCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14058,6 +14088,25 @@ func (m *VolumeFile) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MappedDirectory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 980:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareModeLossCount", wireType)
+			}
+			m.ShareModeLossCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShareModeLossCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
