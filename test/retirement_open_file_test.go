@@ -1,9 +1,14 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
 func TestSiteRemoveStopsForAnOpenUnlinkedFile(t *testing.T) {
@@ -20,4 +25,19 @@ func TestSiteRemoveStopsForAnOpenUnlinkedFile(t *testing.T) {
 	expectLoss()
 	cluster.RunSimCommand("site", "destroy", "tokyo")
 	expectLoss()
+}
+
+func TestSiteRemoveListsAHeldOrphanOnlyWhileItIsReferenced(t *testing.T) {
+	cluster := startClusterForUsers(t, buildTopology(2, 1))
+	requireScript(t, cluster.GetPath("tokyo-1"), `mkdir shot; "$0" move shot --to tokyo --wait; echo data >shot/scene`)
+	path := cluster.GetPath("vancouver-1") + "/shot/scene"
+	file, reference := openTestFile(t, path, os.O_RDONLY), openTestFile(t, path, unix.O_PATH)
+	harness.RequireNoError(t, errors.Join(os.Remove(path), file.Close()))
+	requireScript(t, cluster.GetPath("tokyo-1"), `"$0" move shot --to vancouver --wait`)
+	status := cluster.ReadStatus()
+	command := fmt.Sprintf(`"$0" site remove tokyo --cluster %q --cert %q`, status.AdminClusterPath, status.AdminCertificatePath)
+	cluster.RunSimCommand("site", "destroy", "tokyo")
+	expectScriptFailure(t, "/", 0, command, `unlinked, but open at vancouver: "file:`)
+	harness.RequireNoError(t, reference.Close())
+	requireScript(t, "/", `for attempt in 1 2 3 4 5; do `+command+` && exit; sleep 2; done; exit 1`)
 }

@@ -120,13 +120,44 @@ func (registry *holderRegistry) listLocalWriters() *pb.Reply {
 // listOpenFiles answers FindReferences.lists_open_files. The holds stand for the silent mounts, and for references without a handle.
 func (registry *holderRegistry) listOpenFiles() *pb.Reply {
 	files := registry.collectFileLists(&pb.FindReferences{ListsOpenFiles: true}).Fragments
-	for _, hold := range registry.view.ListOrphanHolds(0, math.MaxUint64) {
-		if registry.isHoldInEffect(hold) {
-			files = append(files, hold.Orphan)
-		}
-	}
+	hasName := func(id uint64) bool { return len(registry.view.GetHeader(id).GetLinks()) > 0 }
 	slices.Sort(files)
-	return &pb.Reply{Fragments: slices.DeleteFunc(slices.Compact(files), func(id uint64) bool { return len(registry.view.GetHeader(id).GetLinks()) > 0 })}
+	holds := slices.DeleteFunc(registry.view.ListOrphanHolds(0, math.MaxUint64), func(hold *pb.OrphanHold) bool {
+		_, isOpen := slices.BinarySearch(files, hold.Orphan)
+		return isOpen || hasName(hold.Orphan) || !registry.isHoldInEffect(hold)
+	})
+	files = append(files, registry.listReferencedOrphans(holds)...)
+	slices.Sort(files)
+	return &pb.Reply{Fragments: slices.DeleteFunc(slices.Compact(files), hasName)}
+}
+
+// listReferencedOrphans returns the orphans of holds, except those that the holding mount reports as unreferenced.
+// A hold outlasts its reference until the orphan's owner asks, which a stopped site never does.
+func (registry *holderRegistry) listReferencedOrphans(holds []*pb.OrphanHold) (referenced []uint64) {
+	var queries []*pb.FindReferences
+	lastQueries := map[uint64]*pb.FindReferences{}
+	for _, hold := range holds {
+		query := lastQueries[hold.Mount]
+		if query == nil || len(query.Orphans) == maxReferenceQueryLength {
+			query = &pb.FindReferences{Mount: hold.Mount}
+			queries, lastQueries[hold.Mount] = append(queries, query), query
+		}
+		query.Orphans = append(query.Orphans, hold.Orphan)
+	}
+	registry.scheduler.RunAll(len(queries), func(index int) {
+		if reply := registry.queryMount(queries[index]); reply != nil {
+			referenced = append(referenced, reply.Fragments...)
+		} else {
+			referenced = append(referenced, queries[index].Orphans...)
+		}
+	})
+	return referenced
+}
+
+// queryMount returns nil if query.Mount, which is at this site, is silent.
+func (registry *holderRegistry) queryMount(query *pb.FindReferences) *pb.Reply {
+	request := &pb.Message{Body: &pb.Message_FindReferences{FindReferences: query}}
+	return registry.rpc.callMount(lease.Holder{Site: registry.config.Site, Mount: query.Mount}, request, maxWriterQueryCount)
 }
 
 // collectFileLists joins the answers of the mounts of this site to template. It does not wait for a silent one.
@@ -135,8 +166,7 @@ func (registry *holderRegistry) collectFileLists(template *pb.FindReferences) *p
 	registry.scheduler.RunAll(len(mounts), func(index int) {
 		body := template.CloneVT()
 		body.Mount = mounts[index]
-		query := &pb.Message{Body: &pb.Message_FindReferences{FindReferences: body}}
-		files := registry.rpc.callMount(lease.Holder{Site: registry.config.Site, Mount: mounts[index]}, query, maxWriterQueryCount).GetFragments()
+		files := registry.queryMount(body).GetFragments()
 		reply.Fragments = append(reply.Fragments, files...)
 	})
 	return reply
