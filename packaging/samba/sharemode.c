@@ -48,7 +48,11 @@ static NTSTATUS set_mount_share_mode(vfs_handle_struct *handle, files_struct *fs
 	if (mode == 0 || fsp->fake_file_handle != NULL || !S_ISREG(fsp->fsp_name->st.st_ex_mode)) {
 		return NT_STATUS_OK;
 	}
-	if ((descriptor = get_share_mode_descriptor(handle, fsp)) >= 0 && ioctl(descriptor, ROAMFS_SET_SHARE_MODE, mode) == 0) {
+	descriptor = get_share_mode_descriptor(handle, fsp);
+	if (descriptor < 0 && errno == EACCES) { /* With root squash, a user may delete a file that smbd cannot open. smbd's own share mode remains. */
+		return NT_STATUS_OK;
+	}
+	if (descriptor >= 0 && ioctl(descriptor, ROAMFS_SET_SHARE_MODE, mode) == 0) {
 		return NT_STATUS_OK;
 	}
 	switch (errno) {
