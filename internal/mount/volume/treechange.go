@@ -99,8 +99,8 @@ type treeChanger struct {
 	ctx, sendCtx context.Context
 	// topPath is that of the tree, for the audit log.
 	topPath string
-	// volume is a mount of its own.
-	volume                           *Volume
+	// volume is a mount of its own. origin is the mount that runs the command.
+	volume, origin                   *Volume
 	tasks, inspectSlots, changeSlots *semaphore.Weighted
 	descendants                      descendantCache
 	batches                          changeBatcher
@@ -139,7 +139,7 @@ func (volume *Volume) ChangeTree(ctx context.Context, top uint64, name Name, cha
 	changer := &treeChanger{
 		TreeChange: change, ctx: ctx, sendCtx: sendCtx,
 		tasks: semaphore.NewWeighted(maxTreeTaskCount), inspectSlots: semaphore.NewWeighted(maxInspectedCount), changeSlots: semaphore.NewWeighted(maxSentChangeCount),
-		volume: volume.newCommandVolume(), descent: pb.Descent_DESCENT_ALL, pass: treePass{shapes: map[uint64]listedShape{}},
+		volume: volume.newCommandVolume(), origin: volume, descent: pb.Descent_DESCENT_ALL, pass: treePass{shapes: map[uint64]listedShape{}},
 	}
 	if changer.topPath = volume.FormatPath(top); name.Directory != 0 {
 		changer.topPath = volume.session.FormatChildPath(name.Directory, name.Name)
@@ -233,7 +233,7 @@ func (changer *treeChanger) visitEntries(parent *treeEntry, entries []*treeEntry
 			changer.queueTask(&group, func() bool { return changer.visitDirectory(entry) })
 		case isLink && changer.Mode != nil:
 			changer.recordChanges([]*treeEntry{entry})
-		case changer.isRemoval() && !hasSameOwner(parent, entry):
+		case changer.isRemoval() && (!hasSameOwner(parent, entry) || changer.isOpenAtOrigin(entry)): // A batch logs no hold.
 			changer.queueTask(&group, func() bool { return changer.mutateEntry(entry) })
 		default:
 			filesByOwner[entry.OwnerSite] = append(filesByOwner[entry.OwnerSite], entry)

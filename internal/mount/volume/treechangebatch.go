@@ -177,7 +177,15 @@ func (changer *treeChanger) mayChangeMode(inode *pb.Inode) bool {
 // the removal of its directory fails.
 func (changer *treeChanger) removeEntry(entry *treeEntry) error {
 	remove := &pb.Remove{Directory: entry.directory, Entry: &pb.Entry{Name: entry.name, Child: entry.Inode.Id, FileType: entry.Inode.Mode & syscall.S_IFMT}}
-	return changer.sendMutation(entry, &pb.Mutation{Credentials: state.ClaimOwnership(changer.Caller, entry.Inode), Kind: &pb.Mutation_Remove{Remove: remove}})
+	mutation := &pb.Mutation{Credentials: state.ClaimOwnership(changer.Caller, entry.Inode), Kind: &pb.Mutation_Remove{Remove: remove}}
+	if changer.isOpenAtOrigin(entry) {
+		mutation.OpenFile, mutation.OpenFileMount = entry.Inode.Id, changer.origin.GetMountID()
+	}
+	return changer.sendMutation(entry, mutation)
+}
+
+func (changer *treeChanger) isOpenAtOrigin(entry *treeEntry) bool {
+	return changer.origin.states.isOpen(changer.origin.states.findState(entry.Inode.Id))
 }
 
 // setEntryAttributes follows a batch that has skipped entry, or whose first copy has changed it and lost its reply. A mode

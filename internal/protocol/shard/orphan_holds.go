@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/base/format"
@@ -21,7 +22,7 @@ func (registry *holderRegistry) serveWithHold(request *pb.Message, serve func() 
 	if !isUnnamed && !isOpen || request.From.Mount == 0 || !registry.IsFormatActive(format.Version5) {
 		return serve()
 	}
-	hold := &pb.OrphanHold{Orphan: mutation.OpenFile, Mount: mutation.Mount, Certificate: registry.config.GetMountCertificate(mutation.Mount)}
+	hold := &pb.OrphanHold{Orphan: mutation.OpenFile, Mount: cmp.Or(mutation.OpenFileMount, mutation.Mount), Certificate: registry.config.GetMountCertificate(mutation.Mount)}
 	if isUnnamed {
 		if reply = serve(); reply.GetCreated() != 0 {
 			hold.Orphan = reply.Created

@@ -2089,6 +2089,8 @@ type Mutation struct {
 	Audit *AuditStamp `protobuf:"bytes,270,opt,name=audit,proto3" json:"audit,omitempty"`
 	// open_file is the file whose name a Remove or Rename removes, if the mount has it open. No log entry has it.
 	OpenFile uint64 `protobuf:"fixed64,490,opt,name=open_file,json=openFile,proto3" json:"open_file,omitempty"`
+	// open_file_mount, unless 0, is the mount that has open_file open, for which the sender runs a command. No log entry has it.
+	OpenFileMount uint64 `protobuf:"fixed64,983,opt,name=open_file_mount,json=openFileMount,proto3" json:"open_file_mount,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Mutation_Create
@@ -2212,6 +2214,13 @@ func (x *Mutation) GetAudit() *AuditStamp {
 func (x *Mutation) GetOpenFile() uint64 {
 	if x != nil {
 		return x.OpenFile
+	}
+	return 0
+}
+
+func (x *Mutation) GetOpenFileMount() uint64 {
+	if x != nil {
+		return x.OpenFileMount
 	}
 	return 0
 }
@@ -6101,7 +6110,7 @@ const file_message_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12!\n" +
 	"\fdata_version\x18\x02 \x01(\x04R\vdataVersion\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\rR\x06length\"\xd7\x05\n" +
+	"\x06length\x18\x04 \x01(\rR\x06length\"\x80\x06\n" +
 	"\bMutation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -6114,7 +6123,8 @@ const file_message_proto_rawDesc = "" +
 	"\breleased\x18F \x03(\v2\x13.roamfs.LeaseSerialR\breleased\x12$\n" +
 	"\x0eis_tree_change\x18x \x01(\bR\fisTreeChange\x12)\n" +
 	"\x05audit\x18\x8e\x02 \x01(\v2\x12.roamfs.AuditStampR\x05audit\x12\x1c\n" +
-	"\topen_file\x18\xea\x03 \x01(\x06R\bopenFile\x12(\n" +
+	"\topen_file\x18\xea\x03 \x01(\x06R\bopenFile\x12'\n" +
+	"\x0fopen_file_mount\x18\xd7\a \x01(\x06R\ropenFileMount\x12(\n" +
 	"\x06create\x18\b \x01(\v2\x0e.roamfs.CreateH\x00R\x06create\x12\"\n" +
 	"\x04link\x18\t \x01(\v2\f.roamfs.LinkH\x00R\x04link\x12(\n" +
 	"\x06remove\x18\n" +

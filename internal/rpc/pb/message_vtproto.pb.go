@@ -660,6 +660,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.IsTreeChange = m.IsTreeChange
 	r.Audit = m.Audit.CloneVT()
 	r.OpenFile = m.OpenFile
+	r.OpenFileMount = m.OpenFileMount
 	if rhs := m.Kept; rhs != nil {
 		tmpContainer := make([]*LeaseSerial, len(rhs))
 		for k, v := range rhs {
@@ -4208,6 +4209,14 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.OpenFileMount != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OpenFileMount))
+		i--
+		dAtA[i] = 0x3d
+		i--
+		dAtA[i] = 0xb9
 	}
 	if m.OpenFile != 0 {
 		i -= 8
@@ -8916,6 +8925,9 @@ func (m *Mutation) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.OpenFile != 0 {
+		n += 10
+	}
+	if m.OpenFileMount != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -15246,6 +15258,16 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OpenFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 983:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenFileMount", wireType)
+			}
+			m.OpenFileMount = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OpenFileMount = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -27865,6 +27887,16 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OpenFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 983:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenFileMount", wireType)
+			}
+			m.OpenFileMount = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OpenFileMount = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
