@@ -543,3 +543,6 @@ Each file has one decision or bug, with the options, their measurements and what
 - [966: `fsck --repair` skipped busy shards silently](bugs/966-repair-skips-busy-shards.md)
 - [967: a discard took the directories of entries that stayed](bugs/967-discard-removes-directories-of-kept-entries.md)
 - [968: a small lack discarded a whole tree whose copy was in the trash too](bugs/968-discard-of-shared-entries-frees-nothing.md)
+- [969, 970: a restore confused a move of its top with a change of permissions](bugs/969-move-of-the-top-counts-as-exposure.md)
+- [971, 972 (open): paths after a seal, and the order of truncations](bugs/971-open-limits-of-trash-paths-and-order.md)
+- [973: `link` gave `ENOENT` after the removal of a name that another mount had added](bugs/973-link-fails-after-unlink-of-remote-link.md)

@@ -49,6 +49,11 @@ func TestLockQueryEndsTheLockOfASilentMount(t *testing.T) {
 		_, _, err := holder.Read(t.Context(), make([]byte, 1), 0)
 		return err == errLockLost //nolint:errorlint // It is not wrapped.
 	})
+	// A read can succeed before the first heartbeat after the heal, until which the unlock of Close can be refused.
+	reopened := far.openFile(tester.GetFile(), 0)
+	cluster.WaitUntil("its mount can lock the file again", func() bool {
+		return reopened.SetLock(t.Context(), newByteLock(2, 0, pb.LockType_LOCK_TYPE_EXCLUSIVE), false) == nil
+	})
 }
 
 func TestRefusedConversionIsUndoneWhole(t *testing.T) {
