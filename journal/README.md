@@ -546,3 +546,8 @@ Each file has one decision or bug, with the options, their measurements and what
 - [969, 970: a restore confused a move of its top with a change of permissions](bugs/969-move-of-the-top-counts-as-exposure.md)
 - [971, 972 (open): paths after a seal, and the order of truncations](bugs/971-open-limits-of-trash-paths-and-order.md)
 - [973: `link` gave `ENOENT` after the removal of a name that another mount had added](bugs/973-link-fails-after-unlink-of-remote-link.md)
+- [980: a lost share mode discarded mapped stores](bugs/980-lost-share-mode-discards-stores.md)
+- [981: `site remove` listed a closed file for good](bugs/981-closed-file-blocks-site-remove.md)
+- [982: with root squash, SMB could not delete an unreadable file](bugs/982-samba-squashed-delete-needs-read.md)
+- [983: a silent mount lost an open file after its own `roamfs rm -r`](bugs/983-tree-removal-drops-open-file.md)
+- [Bug 994: `trash restore` was refused after a directory's ACL became stricter](bugs/994-restore-after-stricter-acl.md)
