@@ -1,6 +1,6 @@
 # Leads without a bug number
 
-Independent testers and developers (models) saw or read these while they worked on bugs 801 to 983. None has a script with a control.
+Independent testers and developers (models) saw or read these while they worked on bugs 801 to 994. None has a script with a control.
 
 | Area | Lead | Evidence |
 |---|---|---|
@@ -22,6 +22,8 @@ Independent testers and developers (models) saw or read these while they worked 
 | Mount | A takeover seems not to pass on the count of pages. A checkpoint that loses its locks may corrupt its database. | Reading |
 | Mount | New WAL connections fail with "locking protocol" beside an idle, fenced one. | Seen |
 | Mount | `mountsim` `local/busy`, seed 45, gives a wrong size for `SEEK_END`. | 1 of 30 repetitions |
+| Mount | A lost share mode may fail another process's unlock. `mappedDirectory` goes stale after a rename. | Reading |
+| Quotas | A rename may get a false `EDQUOT` if an outer quota is full and an inner one's totals are incomplete. | Reading |
 | Samba | `smbd` panics at `close.c:1510` when a listing ends the connection. A change from reading is untested. | Twice |
 | Samba | A rename from another connection replaces a file that is open with "deny delete", also at one server. | Seen |
 
@@ -34,6 +36,7 @@ A second model reviewed each changed test.
 | `TestQuotaHoldsAtAllSitesAndLosesNothingSaved` | That a refused overwrite keeps the old content: a truncation now works at a quota (860). |
 | The simulation's model of scheduled snapshots | It accepts any listed omission, and skips the guard of the top directory. |
 | The simulation's crashed mounts | They count as evicted, except in `TestRandomSilentMountsKeepHeldOrphans`. |
+| `mountsim`'s new workload `creations` | It permits an early end of file in a page fault without a bound (12 of 5,000 runs have one). |
 | `finds/admin/sparse_files_overflow_quota` | A quota that is set before the overflow, since 861 refuses that rename. |
 | `finds/admin/scheduled_snapshot_exposes_private_file` | Its race, which `TestSnapshotsFollowTheRestrictionOfAnAncestor` forces instead. |
 

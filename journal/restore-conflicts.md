@@ -19,6 +19,8 @@ It compares size and modification time, not content, because the survivors of a 
 
 My first version refused only if it had something to restore. `--overwrite` then reported success for an unchanged database beside the newer log of a crashed writer, which had deleted all rows.
 
+The manual's recovery from a site's loss then restored nothing as soon as one shot had survived with a later save, which the script of bug 508 showed. `--force` there would bring 831 back, so the procedure now falls back to one restore for each shot.
+
 ## Limits
 
 A change that consists only of removals cannot be told from an accident, and is undone. A file that changes between the check and the renames is not noticed.
