@@ -12,7 +12,7 @@ A program that shares memory through a mapping expects the next holder of a lock
 3. A fence of an exclusive `fcntl` lock on a file that its mount had mapped ends all locks on that file (`Lock.guards_mapping`, format 5). SQLite ignores the result of that unlock, so rule 1 alone confirms a commit whose
    fault falls between its `fsync` and the save. The other connections now fail instead, and the next one rebuilds `-shm` from the log.
 4. A process that has lost its `fcntl` locks on a mapped file neither reads nor overwrites later changes of the other files in that directory (`volume/mappinglock.go`). Rule 3 alone let a reader on a healthy mount
-   [mix two snapshots](bugs/873-wal-reader-loses-snapshot.md). An access verifies those locks only if its own file has a new version.
+   [mix two snapshots](bugs/873-wal-reader-loses-snapshot.md). An access verifies those locks only if another mount has changed its own file. If it has mapped that file too, the mount [fills no pages of it](bugs/990-mmap-reader-loses-snapshot.md).
 5. The release or downgrade fails if writes or stores of the file were lost under the lock.
 
 Rule 3 is from SQLite's behaviour as the model recalled it, and has a test of its mechanism. Without it, 16 faults under load did not hit that interval. `protosim/mapping_guard_test.go` has its invariant.

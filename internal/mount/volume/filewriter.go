@@ -191,7 +191,7 @@ func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, isLe
 			return err
 		}
 		if leased := writer.peekLeasedInode(); leased != nil {
-			if err := handle.verifyMappingLocks(leased); err != nil {
+			if err := handle.verifyChange(ctx, leased); err != nil {
 				return err
 			}
 			RunWriteHook(ctx) // The lease can end while it waits.
@@ -204,7 +204,7 @@ func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, isLe
 			return err
 		}
 		if unleased != nil {
-			if err := handle.verifyMappingLocks(unleased); err != nil {
+			if err := handle.verifyChange(ctx, unleased); err != nil {
 				return err
 			}
 			// The read lease is withheld for another mount's mutation, which may be waiting for the

@@ -43,6 +43,9 @@ type Handle struct {
 	lockLossCount uint64
 	// mappingLocks maps each mappingLock that the handle relies on to the lowest DataVersion of its own file that needs a verification.
 	mappingLocks sync.Map
+	// openedVersion is the file's DataVersion at the open, or 0. accessedInode is the file at the latest access of a handle without opened, or nil.
+	openedVersion uint64
+	accessedInode atomic.Pointer[pb.Inode]
 }
 
 func isWritable(flags int) bool { return flags&syscall.O_ACCMODE != syscall.O_RDONLY }
@@ -68,6 +71,7 @@ func (handle *Handle) closeState() {
 		handle.state.storerCount.Add(-1)
 		handle.state.storers.Delete(handle)
 	}
+	handle.state.pageReaders.Delete(handle)
 	handle.volume.states.closeState(handle.state)
 	handle.volume.forgetClosedMapping(handle.state)
 }
@@ -100,7 +104,7 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 		return nil, Attributes{}, err
 	}
 	_ = handle.checkLocks(view.Inode) // A new handle relies on no lock.
-	handle.lockLossCount = handle.state.getLockLossCount()
+	handle.lockLossCount, handle.openedVersion = handle.state.getLockLossCount(), view.Inode.GetDataVersion()
 	if volume.countOpen(view, isWritable(flags)); flags&syscall.O_ACCMODE != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0 {
 		handle.opened, handle.thread = view.Inode, prefetch.GetThread(ctx)
 		volume.observeAccess(ctx, prefetch.KindOpen, 0, view)

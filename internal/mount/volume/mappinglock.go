@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -15,11 +16,13 @@ import (
 // Invariant: once a process has lost its fcntl(2) locks on a mapped file, its older descriptors of the other files in that directory
 // neither read nor overwrite a change that follows the loss. See journal/unlock-saves-stores.md.
 
-// lockedMappings has as a key the *inodeState of each open file that has had pages and a lock request.
+// lockedMappings has the *inodeState of each open file that has had pages and a lock request.
 type lockedMappings struct {
 	// mutex orders an insertion and the removal at the last close.
 	mutex sync.Mutex
-	files sync.Map
+	// fileDirectories has each file's key in directories, whose values are a *sync.Map with the files as keys. Reading directories needs no mutex.
+	fileDirectories map[*inodeState]uint64
+	directories     sync.Map
 }
 
 // mappingLock stands for the locks of the fcntl(2) owner on a mapped file.
@@ -29,6 +32,8 @@ type mappingLock struct {
 }
 
 type pageReadKey struct{}
+
+type writeBackKey struct{}
 
 // WithPageRead returns a context for a Read that fills the kernel's pages, which any process can then map.
 func WithPageRead(ctx context.Context) context.Context {
@@ -50,7 +55,29 @@ func (mappings *lockedMappings) addFile(file *inodeState) {
 	}
 	mappings.mutex.Lock()
 	defer mappings.mutex.Unlock()
-	mappings.files.LoadOrStore(file, nil)
+	directory := file.mappedDirectory.Load()
+	if mappings.fileDirectories[file] == directory {
+		return
+	}
+	files, _ := mappings.directories.LoadOrStore(directory, new(sync.Map))
+	files.(*sync.Map).Store(file, nil)
+	mappings.removeFileLocked(file)
+	if mappings.fileDirectories == nil {
+		mappings.fileDirectories = map[*inodeState]uint64{}
+	}
+	mappings.fileDirectories[file] = directory
+}
+
+func (mappings *lockedMappings) removeFileLocked(file *inodeState) {
+	directory := mappings.fileDirectories[file]
+	delete(mappings.fileDirectories, file)
+	if files, isFound := mappings.directories.Load(directory); isFound {
+		files.(*sync.Map).Delete(file)
+		for range files.(*sync.Map).Range {
+			return
+		}
+		mappings.directories.Delete(directory)
+	}
 }
 
 // forgetClosedMapping follows the close of a handle of file.
@@ -63,7 +90,7 @@ func (volume *Volume) forgetClosedMapping(file *inodeState) {
 	stripe := volume.states.lockStripe(file.id)
 	defer stripe.mutex.Unlock()
 	if file.openCount == 0 {
-		volume.lockedMappings.files.Delete(file)
+		volume.lockedMappings.removeFileLocked(file)
 	}
 }
 
@@ -84,10 +111,26 @@ func (handle *Handle) recordMappingLocks(owner uint64) {
 	if handle.isAppendOnly() {
 		return
 	}
-	for file := range handle.volume.lockedMappings.files.Range {
-		if lock := (mappingLock{file.(*inodeState), owner}); lock.file != handle.state && (handle.opened == nil || lock.isSiblingOf(handle.opened)) {
+	directories := &handle.volume.lockedMappings.directories
+	inode := cmp.Or(handle.opened, handle.accessedInode.Load())
+	if inode == nil {
+		for _, files := range directories.Range {
+			handle.recordLocksOnFiles(files.(*sync.Map), owner)
+		}
+	}
+	for _, link := range inode.GetLinks() {
+		if files, isFound := directories.Load(link.Directory); isFound {
+			handle.recordLocksOnFiles(files.(*sync.Map), owner)
+		}
+	}
+}
+
+// recordLocksOnFiles takes a value of lockedMappings.directories. The version at the open precedes each loss that the open precedes.
+func (handle *Handle) recordLocksOnFiles(files *sync.Map, owner uint64) {
+	for file := range files.Range {
+		if lock := (mappingLock{file.(*inodeState), owner}); lock.file != handle.state {
 			if isHeld, isLost := lock.getStatus(); isHeld || isLost {
-				handle.mappingLocks.LoadOrStore(lock, uint64(0))
+				handle.mappingLocks.LoadOrStore(lock, max(handle.openedVersion, firstDataVersion)+1)
 			}
 		}
 	}
@@ -106,8 +149,11 @@ func (handle *Handle) hasMappingLocks() bool {
 
 // verifyMappingLocks fails if the handle relies on a lost mappingLock. inode is the state of its file that a read has used, or that a change
 // will replace. Another mount's change raises its DataVersion, and a process of this mount finds the loss when it requests its own lock.
-// So only a new DataVersion needs a request.
+// So only a DataVersion from another mount needs a request.
 func (handle *Handle) verifyMappingLocks(inode *pb.Inode) error {
+	if handle.opened == nil && len(inode.GetLinks()) > 0 {
+		handle.accessedInode.Store(inode)
+	}
 	for key, firstUnverifiedVersion := range handle.mappingLocks.Range {
 		lock := key.(mappingLock)
 		isHeld, isLost := lock.getStatus()
@@ -116,8 +162,10 @@ func (handle *Handle) verifyMappingLocks(inode *pb.Inode) error {
 			continue
 		}
 		if isHeld && inode.DataVersion >= firstUnverifiedVersion.(uint64) {
-			if err := handle.volume.discoverLockLoss(lock.file); err != nil {
-				return err
+			if !handle.state.hasOnlyOwnChanges(firstUnverifiedVersion.(uint64)-1, inode.DataVersion) {
+				if err := handle.volume.discoverLockLoss(lock.file); err != nil {
+					return err
+				}
 			}
 			handle.mappingLocks.Store(lock, inode.DataVersion+1)
 			_, isLost = lock.getStatus()
@@ -127,6 +175,39 @@ func (handle *Handle) verifyMappingLocks(inode *pb.Inode) error {
 		}
 	}
 	return nil
+}
+
+// hasOnlyOwnChanges reports whether this mount has made all changes of file from the DataVersion oldVersion to newVersion.
+func (file *inodeState) hasOnlyOwnChanges(oldVersion, newVersion uint64) bool {
+	writer := file.fileWriter.Load()
+	if writer == nil {
+		return false
+	}
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return writer.stores.firstOwnVersion <= oldVersion && newVersion <= writer.stores.lastOwnVersion
+}
+
+// verifyPageRead follows a read of inode that fills pages. The kernel serves those to every mapping without a request, so it fails
+// while any handle that has read pages of the file relies on a lost mappingLock.
+func (handle *Handle) verifyPageRead(inode *pb.Inode) error {
+	for reader := range handle.state.pageReaders.Range {
+		if err := reader.(*Handle).verifyMappingLocks(inode); err != nil {
+			return err
+		}
+	}
+	handle.state.pageReaders.LoadOrStore(handle, nil)
+	handle.recordMapping(inode)
+	return nil
+}
+
+// verifyChange is verifyMappingLocks for a change of the buffer. A write-back can have the stores of any process. That through
+// one of pageReaders overwrites no change that follows the loss: verifyPageRead refuses newer pages, and checkOrigin older ones.
+func (handle *Handle) verifyChange(ctx context.Context, base *pb.Inode) error {
+	if _, isPageReader := handle.state.pageReaders.Load(handle); isPageReader && ctx.Value(writeBackKey{}) != nil {
+		return nil
+	}
+	return handle.verifyMappingLocks(base)
 }
 
 // verifyTruncation is verifyMappingLocks for a change that has no base inode.

@@ -116,7 +116,7 @@ func (handle *Handle) readAndObserve(ctx context.Context, buffer []byte, offset 
 		err = cmp.Or(handle.checkLocks(result.view.Inode), handle.verifyMappingLocks(result.view.Inode), handle.volume.checkOpen()) // Close releases the locks.
 	}
 	if err == nil && ctx.Value(pageReadKey{}) != nil {
-		handle.recordMapping(result.view.Inode)
+		err = handle.verifyPageRead(result.view.Inode)
 	}
 	if view := result.view; result.length > 0 && handle.opened != nil && (len(view.Inode.Slices) > 0 || view.MissedAt != 0) {
 		handle.volume.prefetcher.Observe(prefetch.Access{

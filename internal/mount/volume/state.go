@@ -44,6 +44,8 @@ type inodeState struct {
 	lossTime atomic.Int64
 	// mappedDirectory is the directory of the file once the kernel has had pages of it, or 0.
 	mappedDirectory atomic.Uint64
+	// pageReaders has as a key each open *Handle through which the kernel has filled pages.
+	pageReaders sync.Map
 
 	// Each of these is set at most once.
 	fileWriter      atomic.Pointer[fileWriter]

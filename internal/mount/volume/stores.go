@@ -23,7 +23,7 @@ func (handle *Handle) ApplyPatches(ctx context.Context, listPatches func() []fil
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
 	var isApplied bool
-	err := writer.changeBuffer(ctx, handle, false, func(base *pb.Inode) error {
+	err := writer.changeBuffer(context.WithValue(ctx, writeBackKey{}, true), handle, false, func(base *pb.Inode) error {
 		patches := listPatches()
 		if err := handle.checkStoreLocks(); err != nil {
 			return err
