@@ -30,7 +30,7 @@ def check_cost(simulation):
     os.write(unrelated, bytes(4096))
     os.fsync(unrelated)
     for index in range(FILE_COUNT):
-        (path := mount.path / f"indexes/{index}").write_bytes(b"x")
+        (mount.path / f"indexes/{index}").write_bytes(b"x")
     before = measure_read_microseconds()
     for index in range(FILE_COUNT):
         descriptor = os.open(mount.path / f"indexes/{index}", os.O_RDONLY)
