@@ -551,3 +551,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [982: with root squash, SMB could not delete an unreadable file](bugs/982-samba-squashed-delete-needs-read.md)
 - [983: a silent mount lost an open file after its own `roamfs rm -r`](bugs/983-tree-removal-drops-open-file.md)
 - [Bug 994: `trash restore` was refused after a directory's ACL became stricter](bugs/994-restore-after-stricter-acl.md)
+- [Bug 990: a reader in WAL mode with `mmap_size` mixed two snapshots](bugs/990-mmap-reader-loses-snapshot.md)
+- [Bug 991: in a cut, a site's own file was refused beside a locked remote mapping](bugs/991-own-file-refused-in-cut.md)
+- [Bug 992: each access visited all locked and mapped files of its mount](bugs/992-locked-mappings-slow-reads.md)
+- [Bug 993: a process lost its stores for another one's lock on another file](bugs/993-unrelated-process-loses-stores.md)

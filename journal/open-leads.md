@@ -8,6 +8,7 @@ Independent testers and developers (models) saw or read these while they worked 
 | Core | A directory that is handed off while its decision is undelivered loses that rename with its old site. | Simulation |
 | Core | `TestPromisesHoldUnderLoadAndFaults` had six calls of 11 to 12 s while four heavy tests shared four cores. | Once |
 | Core | Just after a heal, a read succeeded, and the unlock that followed was refused for 4 s of silence. `TestLockQueryEndsTheLockOfASilentMount` failed so in its cleanup, and now waits for a lock first. The cause is inferred. | Once under load; 0 of 24 repetitions, also of e8c9515e |
+| Core | `TestSustainedChangesTakeOverTheirTreeWithItsExtents` timed out at a load average of 68, as it has before. | Once |
 | Security | A cluster restore readmits an evicted certificate. | Seen |
 | Disks | Up to 200 MB per node stayed allocated 50 s after all files were deleted, after faults. | Seen |
 | Disks | One corrupt voter and one that is down may end a catch-up. Stalls of 10 s on all replicas at once may fail reads. | Reading |

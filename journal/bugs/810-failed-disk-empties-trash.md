@@ -9,3 +9,5 @@
 **Tests.** `TestNodeWithoutAnOnlineDiskSelectsNoTrash`, `TestRandomDiscards`.
 
 **Cost.** Each discard takes two more rounds of requests to the shards, and one more audit.
+
+**Open.** With all later fixes merged, `finds/storage/failed_disk_discards_full_trash --two-disks` kept 48 of 49 entries in its one run, on shared cores. It had passed before. That was not traced.
