@@ -29,13 +29,14 @@ func TestJobSavesTheFramesOfVanishedMachinesAndItsReportFindsALostOne(t *testing
 	fixture.startProcess()
 	expectOutput(t, fixture.newShellCommand(0, nil, "mkdir renders; $0 bench launch run --create . --scale 0.01"), true, "")
 	record, err := exec.Command(program, "bench", "launch", "job", "--cluster", fixture.clusterPath, "--cert", fixture.certificatePath,
-		"--dir", directory, "--scale", "0.01", "--frames", "4", "--render-time", "50ms", "--shared-log").Output()
+		"--dir", directory, "--machines", "12", "--scale", "0.01", "--frames", "4", "--render-time", "50ms", "--shared-log").Output()
 	recordPath := filepath.Join(directory, "record.jsonl")
 	harness.RequireNoError(t, errors.Join(err, os.WriteFile(recordPath, record, 0o644)))
 	newReportCommand := func() *exec.Cmd {
 		return exec.Command(program, "bench", "launch", "report", "--verify", fixture.mountPoint, recordPath)
 	}
 	expectOutput(t, newReportCommand(), true, "takeover")
-	expectOutput(t, fixture.newShellCommand(0, nil, "ls renders/*.exr | wc -l; rm renders/beauty.3.3.exr"), true, "16")
+	expectOutput(t, newReportCommand(), true, "1 killed, 1 paused and 1 disconnected")
+	expectOutput(t, fixture.newShellCommand(0, nil, "ls renders/*.exr | wc -l; rm renders/beauty.3.3.exr"), true, "48")
 	expectOutput(t, newReportCommand(), false, "beauty.3.3.exr")
 }

@@ -25,7 +25,8 @@ func newBenchLaunchJobCommand() *cobra.Command {
 		Short: "Run one host's part of a render farm on an existing cluster, and print its events",
 		Long: `Each machine is a mount and a worker process. It mounts, loads the scene, and saves frames by temporary
 file and rename, with a line in its log for each. When half of the host's frames are saved, a quarter of
-its machines vanish, and others take over their frames and logs. No failed call is repeated.
+its machines vanish, and others take over their frames and logs. A third of those mounts are killed, a third
+are paused, and a third also lose their network. No failed call is repeated.
 
 Run this command as root on each host, with the same --start, and pass the records to "bench launch report".
 The default scene is that of "bench launch run --create".`,

@@ -72,6 +72,8 @@ type jobEvent struct {
 	Frame     int    `json:"frame"`
 	Error     string `json:"error,omitempty"`
 	IsRefused bool   `json:"refused,omitempty"`
+	// VanishKind is set in an eventVanish.
+	VanishKind vanishKind `json:"vanish_kind,omitempty"`
 	// CPUSeconds and Output are those of the load command. Reads has the files of a load without one.
 	CPUSeconds float64        `json:"cpu_s,omitempty"`
 	Output     string         `json:"output,omitempty"`
@@ -188,7 +190,7 @@ func (h *jobHost) superviseMachines(ctx context.Context) error {
 }
 
 // vanishMachines stops a quarter of the machines at once, whatever they are doing, and gives the
-// remaining frames of each to its predecessor. Half of their mounts are killed, and half stay paused.
+// remaining frames of each to its predecessor.
 func (h *jobHost) vanishMachines() error {
 	for index := vanishPeriod - 1; index < len(h.machines); index += vanishPeriod {
 		machine, successor := h.machines[index], h.machines[index-1]
@@ -196,11 +198,12 @@ func (h *jobHost) vanishMachines() error {
 		machine.hasVanished = true
 		task := jobTask{machine.number, machine.finishedFrameCount}
 		h.mutex.Unlock()
-		if err := machine.vanishMachine(machine.number/vanishPeriod%2 == 0); err != nil {
+		kind := getVanishKind(machine.number)
+		if err := machine.vanishMachine(kind); err != nil {
 			return err
 		}
 		seconds := h.options.getSeconds(time.Now())
-		h.recordEvent(jobEvent{Kind: eventVanish, Machine: machine.number, Start: seconds, End: seconds, Task: task.Machine, Frame: task.FirstFrame})
+		h.recordEvent(jobEvent{Kind: eventVanish, Machine: machine.number, Start: seconds, End: seconds, Task: task.Machine, Frame: task.FirstFrame, VanishKind: kind})
 		if err := json.NewEncoder(successor.input).Encode(task); err != nil {
 			return err
 		}

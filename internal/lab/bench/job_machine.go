@@ -145,10 +145,13 @@ func (m *jobMachine) signalMount(signal syscall.Signal) error {
 }
 
 // vanishMachine pauses the mount first, so that neither it nor its watchdog tells the site.
-func (m *jobMachine) vanishMachine(isKilled bool) error {
+func (m *jobMachine) vanishMachine(kind vanishKind) error {
 	err := errors.Join(syscall.Kill(m.mountPID, syscall.SIGSTOP), m.signalMount(syscall.SIGSTOP))
+	if kind == vanishDisconnected {
+		err = errors.Join(err, dropIncomingPackets(m.mountPID))
+	}
 	m.killWorker()
-	if isKilled {
+	if kind == vanishKilled {
 		err = errors.Join(err, m.signalMount(syscall.SIGKILL))
 		m.mountPID = 0
 	}

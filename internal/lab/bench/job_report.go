@@ -42,6 +42,10 @@ type JobReport struct {
 	Steps []JobStep `json:"steps"`
 	// Reads has the files of the loads without a load command.
 	Reads *LatencyRecord `json:"reads"`
+	// VanishCounts has the number of machines that were killed, paused and disconnected.
+	VanishCounts map[vanishKind]int `json:"vanished"`
+	// SlowestSaveSeconds is the longest frame, from its create to its rename, or line of a log.
+	SlowestSaveSeconds float64 `json:"slowest_save_s"`
 	// VerifiedFrameCount and VerifiedLineCount count the confirmed saves that were read back.
 	VerifiedFrameCount int `json:"verified_frames"`
 	VerifiedLineCount  int `json:"verified_log_lines"`
@@ -92,7 +96,7 @@ func BuildJobReport(ctx context.Context, options JobOptions, mountPath string, r
 	if err != nil {
 		return nil, err
 	}
-	report, eventsByKind := &JobReport{Reads: newLatencyRecord()}, map[string][]jobEvent{}
+	report, eventsByKind := &JobReport{Reads: newLatencyRecord(), VanishCounts: map[vanishKind]int{}}, map[string][]jobEvent{}
 	for _, event := range events {
 		kind := event.Kind
 		if kind == eventLogOpen && event.Task != event.Machine {
@@ -101,6 +105,12 @@ func BuildJobReport(ctx context.Context, options JobOptions, mountPath string, r
 		eventsByKind[kind] = append(eventsByKind[kind], event)
 		if kind == eventFrame && event.Frame == 0 && event.Task == event.Machine {
 			eventsByKind[eventFirstSave] = append(eventsByKind[eventFirstSave], event)
+		}
+		switch kind {
+		case eventVanish:
+			report.VanishCounts[event.VanishKind]++
+		case eventFrame, eventLogSync, eventSharedLog:
+			report.SlowestSaveSeconds = max(report.SlowestSaveSeconds, roundValue(event.End-event.Start))
 		}
 		if event.Reads != nil {
 			report.Reads.addRecord(event.Reads)
@@ -186,6 +196,8 @@ func (r *JobReport) PrintTable(output io.Writer) error {
 		failedCount := reads.Refused + reads.NotFound + reads.Wrong
 		fmt.Fprintf(table, "read\t%d\t%d\t%d\t\t\t\t%.3f\t%.3f\t%.3f\n", reads.Succeeded+failedCount, failedCount, reads.Refused, reads.P50Millis/1e3, reads.P99Millis/1e3, reads.MaxMillis/1e3)
 	}
+	fmt.Fprintf(table, "Vanished: %d killed, %d paused and %d disconnected. The slowest save took %.2f s.\n",
+		r.VanishCounts[vanishKilled], r.VanishCounts[vanishPaused], r.VanishCounts[vanishDisconnected], r.SlowestSaveSeconds)
 	fmt.Fprintf(table, "Read back: %d frames and %d log lines.\n", r.VerifiedFrameCount, r.VerifiedLineCount)
 	return table.Flush()
 }
