@@ -14,6 +14,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/control"
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/fusefs"
+	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/mount/remount"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
@@ -206,5 +207,15 @@ func collectMountMetrics(sink metrics.Sink, attached *fusefs.Mount, mounted *vol
 	sink.AddCounter("mount_metadata_misses_total", "Reads of fragments that needed a request.", int64(counts.MetadataMisses))
 	sink.AddCounter("mount_block_hits_total", "Reads of large files that the mount's cache answered.", int64(counts.BlockHits))
 	sink.AddCounter("mount_block_misses_total", "Reads of large files that needed a request.", int64(counts.BlockMisses))
+	prefetched := mounted.GetPrefetchCounters()
+	sink.AddCounter("mount_replay_rewinds_total", "Repetitions of a working set after a call has missed what was prefetched.", prefetched.RewindCount.Load())
+	sink.AddCounter("mount_wan_stalls_total", "Calls that waited for a transfer from another site which this mount had started.", prefetched.WANStallCount.Load())
+	for cause, requests := range map[string]*prefetch.RequestCounters{"replay": &prefetched.Replayed, "guess": &prefetched.Guessed} {
+		sink := sink
+		sink.Labels = map[string]string{"cause": cause}
+		sink.AddCounter("mount_prefetch_loads_total", "Requests for metadata that no call waited for.", requests.LoadCount.Load())
+		sink.AddCounter("mount_prefetch_fragments_total", "Files and directories that those requests named.", requests.FragmentCount.Load())
+		sink.AddCounter("mount_prefetch_bytes_total", "Bytes of large files that the predictor requested.", requests.RangeBytes.Load())
+	}
 	sink.AddCounter("mount_refusals_total", "Requests that failed with EHOSTUNREACH.", int64(mounted.GetConnection().GetRefusalCount()))
 }

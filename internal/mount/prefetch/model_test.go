@@ -81,6 +81,9 @@ type model struct {
 	transfers []*transfer
 	wanBytes  int
 	isChanged bool
+	// With isAtBusySite, the site has everything, and the delays are those of its nodes. firstWANFetch is then the only one.
+	isAtBusySite  bool
+	firstWANFetch clock.Instant
 }
 
 func newModel(fs *fileSystem) *model {
@@ -115,6 +118,13 @@ func (sim *model) DropGuess(id uint64) { delete(sim.hasData, id) }
 
 func (*model) GetLink(site uint32) *pb.LinkEstimate {
 	return &pb.LinkEstimate{Site: site, RoundTripNs: int64(roundTrip), BytesPerSecond: linkRate}
+}
+
+func (sim *model) GetLastWANFetch() clock.Instant {
+	if sim.isAtBusySite {
+		return sim.firstWANFetch
+	}
+	return sim.now
 }
 
 // GetProcess makes each hundred threads one process.
@@ -168,7 +178,7 @@ func (sim *model) startLoad(load *pb.Load, class pb.Class, finish func()) (start
 		}
 	}
 	for _, id := range load.Fragments {
-		if load.AvoidsWan {
+		if load.AvoidsWan && !sim.isAtBusySite {
 			break
 		}
 		addGrant(id)
@@ -203,9 +213,14 @@ func (sim *model) startBlocks(file *pb.Inode, ranges []Range, class pb.Class) (t
 }
 
 func (sim *model) startRequest(next *request) {
-	finish := func() { sim.plan.finishRequest(next) }
+	finish := func() {
+		if sim.isAtBusySite {
+			next.wanBytes = 0
+		}
+		sim.plan.finishRequest(next)
+	}
 	switch {
-	case next.load != nil && next.load.AvoidsWan:
+	case next.load != nil && next.load.AvoidsWan && !sim.isAtBusySite:
 		finish()
 	case next.load != nil:
 		_, byteCount := sim.startLoad(next.load, next.class, finish)

@@ -24,10 +24,6 @@ const (
 	minVisitedDivisor   = 8
 	minSpeculationPause = time.Second
 	maxSpeculationPause = time.Minute
-	// A miss of the own site's metadata that takes overloadedMissDuration shows an overload, in which misses of cached remote
-	// data would earn credit as WAN stalls. Guesses then pause for overloadPauseFactor times that miss, up to evidenceTimeout.
-	overloadedMissDuration = 100 * time.Millisecond
-	overloadPauseFactor    = 4
 )
 
 // Kind is what an application did.
@@ -65,7 +61,8 @@ type Access struct {
 	// ReadAhead is the next part of a sequential reader's window at another site.
 	ReadAhead Range
 
-	time clock.Instant
+	time       clock.Instant
+	isWANStall bool
 }
 
 // evidence is what the planner has learnt since the last long pause.
@@ -107,12 +104,16 @@ type planner struct {
 	// speculationPause is the length of the last pause, which ends at pausedUntil.
 	speculationPause time.Duration
 	pausedUntil      clock.Instant
-	// overloadedUntil is the end of the pause after a slow miss at the own site.
+	// overloadedUntil is the end of the pause after a slow miss that was no WAN stall.
 	overloadedUntil clock.Instant
+	// siteHitCount counts the guessed Loads on WAN credit that the site has answered by itself since countedWANFetch.
+	siteHitCount    int
+	countedWANFetch clock.Instant
 	// prunedAt is the time of the last pruneTree.
 	prunedAt            clock.Instant
 	pendingListingCount int
 	bulk                bulkDetector
+	counters            *Counters
 
 	// These belong to one call of planSpeculation.
 	candidates     candidateHeap
@@ -122,7 +123,7 @@ type planner struct {
 func newPlanner(view View, config Config) *planner {
 	plan := &planner{
 		site: config.Site, maxNodeCount: uint64(config.MetadataCacheBytes / fileCost), maxMountBytes: int64(config.BlockCacheBytes / 2),
-		evidence: evidence{tree: newTree(view)}, recorder: newRecorder(), nameReplayer: config.NameReplayer,
+		evidence: evidence{tree: newTree(view)}, recorder: newRecorder(), nameReplayer: config.NameReplayer, counters: new(Counters),
 	}
 	plan.accounts[plan.site] = newLANAccount()
 	return plan
@@ -160,7 +161,7 @@ func (plan *planner) observeAccess(access *Access) {
 		return
 	}
 	if access.MissedAt != 0 {
-		plan.lastMiss = plan.now
+		plan.lastMiss, access.isWANStall = plan.now, plan.isWANStall(access)
 		plan.detectOverload(access)
 	}
 	if access.Kind == KindRead && access.Site != plan.site {
@@ -168,19 +169,13 @@ func (plan *planner) observeAccess(access *Access) {
 	}
 	isPredicted, isRecorded := plan.observeReplays(access)
 	plan.recordAccess(access, isRecorded)
-	if plan.observeText(access); plan.isWANStall(access) {
+	if plan.observeText(access); access.isWANStall {
 		plan.lastWANStall = plan.now
+		plan.counters.WANStallCount.Add(1)
 	}
 	var stalled *account
 	if access.MissedAt != 0 && !isPredicted {
-		// What the site has cached of another one arrives in much less than a round trip.
-		if stalled = plan.accounts[plan.site]; plan.isWANStall(access) {
-			stalled, plan.lastStalledSite = plan.getAccount(access.MissedSite), access.MissedSite
-			plan.checkEvidence(access, stalled.roundTrip)
-		}
-		if !stalled.isWAN || !plan.forgiveStall() {
-			stalled.recordStall(access.MissedAt, access.time)
-		}
+		stalled = plan.creditMiss(access)
 	}
 	inode := access.Inode
 	switch {
@@ -195,13 +190,6 @@ func (plan *planner) observeAccess(access *Access) {
 		used.inode, used.site = omitXattrs(inode), access.Site
 		plan.visitFile(used, plan.now)
 		plan.observeFile(used, access, stalled, isRecorded)
-	}
-}
-
-func (plan *planner) detectOverload(missed *Access) {
-	duration := missed.time.Sub(missed.MissedAt)
-	if missed.Kind == KindLookup && missed.MissedSite == plan.site && duration >= overloadedMissDuration {
-		plan.overloadedUntil = max(plan.overloadedUntil, missed.time.Add(min(overloadPauseFactor*duration, evidenceTimeout)))
 	}
 }
 
@@ -290,6 +278,10 @@ func (plan *planner) planRequests(now clock.Instant) []*request {
 	requests := plan.takeRequests()
 	for _, next := range requests {
 		next.isBulk = plan.bulk.isBulk && next.class == pb.Class_CLASS_PREFETCH
+		if next.load != nil && !next.isReplayed && next.budget.isWAN {
+			next.callbacks = append(next.callbacks, plan.observeGuessedLoad) // After the refunds.
+		}
+		plan.counters.addRequest(next)
 	}
 	return requests
 }

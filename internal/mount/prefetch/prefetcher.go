@@ -36,6 +36,8 @@ type Config struct {
 
 // Prefetcher runs the planner for one mount. It is safe for concurrent use, and has no goroutine while the mount is idle.
 type Prefetcher struct {
+	Counters Counters
+
 	source Source
 	config Config
 	ctx    context.Context
@@ -144,6 +146,7 @@ func (prefetcher *Prefetcher) wakePlanner() {
 func (prefetcher *Prefetcher) runPlanner() {
 	plan, ticker := newPlanner(prefetcher.source, prefetcher.config), time.NewTicker(idlePlanInterval)
 	defer ticker.Stop()
+	plan.counters = &prefetcher.Counters
 	var accesses []Access
 	var finished []*request
 	for {

@@ -32,6 +32,9 @@ const (
 	// The first forgivenStallCount stalls that a replay has not predicted earn no credit. A scene has changed a little since
 	// its recording, and one stall's guesses would take as much of the link as the replay.
 	forgivenStallCount = 2
+	// Neither do the first forgivenMissCount such misses at the own site, and one more for each forgivenMissDivisor uses of the set.
+	forgivenMissCount   = 32
+	forgivenMissDivisor = 16
 	// A replay fetches whole blocks once the applications have stalled on other pages of maxInexactCount units that it has
 	// fetched. They read other tiles than the recorded ones, and those are often adjacent.
 	maxInexactCount = 4
@@ -82,6 +85,8 @@ type replay struct {
 	// forgivenCount counts up to forgivenStallCount. inexact has the indices of up to maxInexactCount accesses.
 	forgivenCount int
 	inexact       []int
+	// missCount counts the misses at the own site that no replay has predicted.
+	missCount int
 	// firstExactIndex is that of the first access for which only its pages are fetched.
 	firstExactIndex int
 	names           nameReplay
@@ -206,6 +211,17 @@ func (plan *planner) forgiveStall() bool {
 	return false
 }
 
+// forgiveMiss reports whether a miss at the own site that no replay has predicted is an exception to a recorded set that is in use.
+func (plan *planner) forgiveMiss(missedAt clock.Instant) (isForgiven bool) {
+	for _, running := range plan.replays {
+		if running.follower == nil && missedAt.Sub(max(running.lastUse, running.inFlightAt)) < activeTimeout {
+			running.missCount++
+			isForgiven = isForgiven || running.missCount <= forgivenMissCount+running.useCount/forgivenMissDivisor
+		}
+	}
+	return isForgiven
+}
+
 // isReplayed reports whether a replay knows which pages of the file id are read, so that the others need no guess.
 func (plan *planner) isReplayed(id uint64) bool {
 	return slices.ContainsFunc(plan.replays, func(running *replay) bool {
@@ -215,14 +231,6 @@ func (plan *planner) isReplayed(id uint64) bool {
 }
 
 func (running *replay) isExact() bool { return len(running.inexact) < maxInexactCount }
-
-func (plan *planner) isWANStall(access *Access) bool {
-	if access.MissedAt == 0 {
-		return false
-	}
-	budget := plan.getAccount(access.MissedSite)
-	return budget.isWAN && access.time.Sub(access.MissedAt) >= budget.roundTrip/2
-}
 
 // markUsed reports whether the set has the pages of member or, without pages, member itself.
 func (plan *planner) markUsed(running *replay, member *replayedMember, used *Access, unitIndex uint64, pages workingset.Pages) bool {
@@ -242,9 +250,9 @@ func (plan *planner) markUsed(running *replay, member *replayedMember, used *Acc
 		}
 	}
 	if !access.Pages.Contains(pages) {
-		if running.isExact() && plan.isWANStall(used) && !slices.Contains(running.inexact, index) {
+		if running.isExact() && used.isWANStall && !slices.Contains(running.inexact, index) {
 			if running.inexact = append(running.inexact, index); !running.isExact() {
-				running.rewindCursor(plan.now)
+				plan.rewindCursor(running)
 			}
 		}
 		return false
@@ -254,8 +262,8 @@ func (plan *planner) markUsed(running *replay, member *replayedMember, used *Acc
 	// A lost member of the own site costs one round trip there. After a failover, a whole farm would admit its sets again for those.
 	finishedAt := running.finishedAt[index]
 	isLost := isMissed && finishedAt != 0 && finishedAt.Add(minLossDelay) <= used.MissedAt
-	if isLost && (access.IsMember() && plan.getAccount(used.MissedSite).isWAN || plan.isWANStall(used)) {
-		running.rewindCursor(plan.now)
+	if isLost && (access.IsMember() && plan.getAccount(used.MissedSite).isWAN || used.isWANStall) {
+		plan.rewindCursor(running)
 	}
 	// References that are never used can exhaust the lead, and the guesses must then take over.
 	return running.follower == nil || index < running.cursor
@@ -263,11 +271,12 @@ func (plan *planner) markUsed(running *replay, member *replayedMember, used *Acc
 
 // rewindCursor admits the set again, after an application has missed what had been requested. A failed request or a
 // new leader loses many members at once, and each would cost a round trip. What is still cached costs no transfer.
-func (running *replay) rewindCursor(now clock.Instant) {
-	if now.Sub(running.rewoundAt) < minRewindInterval<<running.rewindCount/2 {
+func (plan *planner) rewindCursor(running *replay) {
+	if plan.now.Sub(running.rewoundAt) < minRewindInterval<<running.rewindCount/2 {
 		return
 	}
-	running.rewoundAt, running.rewindCount = now, running.rewindCount+1
+	plan.counters.RewindCount.Add(1)
+	running.rewoundAt, running.rewindCount = plan.now, running.rewindCount+1
 	running.cursor, running.unusedBytes, running.mountBytes, running.waiting = 0, 0, 0, nil
 	clear(running.isInMount)
 	clear(running.isLocated)
@@ -356,7 +365,7 @@ func (plan *planner) loadMember(running *replay, index int) {
 		finishLoad()
 		return
 	}
-	options := loadOptions{budget: plan.getAccount(member.site), class: pb.Class_CLASS_PREFETCH, maxEntries: uint32(min(plan.maxNodeCount, fragment.MaxEntryCount))}
+	options := loadOptions{budget: plan.getAccount(member.site), class: pb.Class_CLASS_PREFETCH, isReplayed: true, maxEntries: uint32(min(plan.maxNodeCount, fragment.MaxEntryCount))}
 	if member.InlineLength > 0 || fragment.IsDirectory(member.ID) {
 		options.maxContent = fragment.MaxInlineLength
 	}
@@ -403,7 +412,7 @@ func (plan *planner) requestAccess(running *replay, index int, inode *pb.Inode, 
 		return false
 	}
 	access := running.set.Accesses[index]
-	added := &request{file: inode, budget: budget, class: pb.Class_CLASS_PREFETCH, isExact: running.isExact() && running.follower == nil && index >= running.firstExactIndex}
+	added := &request{file: inode, budget: budget, class: pb.Class_CLASS_PREFETCH, isReplayed: true, isExact: running.isExact() && running.follower == nil && index >= running.firstExactIndex}
 	var byteCount int64
 	for start, end := range access.IterateRanges() {
 		if end = min(end, inode.Size); start < end {

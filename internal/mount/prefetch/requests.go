@@ -34,6 +34,8 @@ type request struct {
 
 	budget *account
 	class  pb.Class
+	// isReplayed is false for a guess.
+	isReplayed bool
 	// byteCount is what the request is expected to bring.
 	byteCount int64
 	// callbacks run at its end, with the share of byteCount that crossed the WAN.
@@ -51,7 +53,7 @@ type loadOptions struct {
 	budget                                               *account
 	class                                                pb.Class
 	maxContent, maxEntries, listedFileBytes, pushedBytes uint32
-	avoidsWAN                                            bool
+	avoidsWAN, isReplayed                                bool
 }
 
 type batchKey struct {
@@ -87,7 +89,7 @@ func (current *round) loadFragment(id uint64, options loadOptions, byteCount int
 	key := batchKey{options, fragment.GetShard(id)}
 	batch := current.batches[key]
 	if batch == nil || batch.isFull() {
-		batch = &request{budget: options.budget, class: options.class, load: &pb.Load{
+		batch = &request{budget: options.budget, class: options.class, isReplayed: options.isReplayed, load: &pb.Load{
 			MaxContent: options.maxContent, MaxEntries: options.maxEntries, ListedFileBytes: options.listedFileBytes,
 			PushedBytes: options.pushedBytes, AvoidsWan: options.avoidsWAN,
 		}}

@@ -3,6 +3,7 @@ package prefetch
 import (
 	"context"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -41,6 +42,8 @@ type View interface {
 	DropGuess(id uint64)
 	// GetLink returns the latest estimate for another site, or nil.
 	GetLink(site uint32) *pb.LinkEstimate
+	// GetLastWANFetch returns the end of the mount's latest request that has made its site fetch from another one, or 0.
+	GetLastWANFetch() clock.Instant
 	// GetProcess returns the process of thread and its parent, or zeros.
 	GetProcess(thread uint32) (process, parent uint32)
 }

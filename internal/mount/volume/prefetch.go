@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -42,6 +43,9 @@ func (volume *Volume) observeLookup(ctx context.Context, directory uint64, name 
 		volume.observeAccess(ctx, prefetch.KindLookup, directory, child)
 	}
 }
+
+// GetPrefetchCounters returns the totals since New.
+func (volume *Volume) GetPrefetchCounters() *prefetch.Counters { return &volume.prefetcher.Counters }
 
 // prefetchSource implements prefetch.Source.
 type prefetchSource struct{ volume *Volume }
@@ -90,6 +94,10 @@ func (source prefetchSource) GetCachedChild(directory uint64, name string) uint6
 
 func (source prefetchSource) GetLink(site uint32) *pb.LinkEstimate {
 	return source.volume.session.GetLink(site)
+}
+
+func (source prefetchSource) GetLastWANFetch() clock.Instant {
+	return source.volume.session.GetLastWANFetch()
 }
 
 func (source prefetchSource) GetProcess(thread uint32) (process, parent uint32) {

@@ -53,6 +53,7 @@ func (source extentSource) getContext(ctx context.Context, file uint64, extent *
 // file that the mount has cached.
 func (volume *Volume) countTraffic(ctx context.Context, id uint64) context.Context {
 	return extentclient.WithWANObserver(ctx, func(site uint32, byteCount int64) {
+		volume.session.RecordWANFetch()
 		counter := &volume.traffic
 		counter.mutex.Lock()
 		defer counter.mutex.Unlock()

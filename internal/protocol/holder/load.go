@@ -63,6 +63,9 @@ func (session *Session) Load(ctx context.Context, load *pb.Load, class pb.Class)
 	if err != nil {
 		return 0, err
 	}
+	if reply.WanBytes > 0 {
+		session.RecordWANFetch()
+	}
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	shard.cache.MarkGuesses(reply.Grants)
@@ -99,6 +102,15 @@ func (session *Session) CallWorkingSet(ctx context.Context, directory uint64, re
 // GetLink returns the latest estimate of the route from site, or nil.
 func (session *Session) GetLink(site uint32) *pb.LinkEstimate {
 	return session.links[min(site, fragment.MaxSite)].Load()
+}
+
+// RecordWANFetch records the end of a request of this mount that has made its site fetch from another one. Of the requests that
+// share a transfer, only the first has.
+func (session *Session) RecordWANFetch() { session.lastWANFetch.Store(int64(session.env.Now())) }
+
+// GetLastWANFetch returns the time of the last RecordWANFetch, or 0.
+func (session *Session) GetLastWANFetch() clock.Instant {
+	return clock.Instant(session.lastWANFetch.Load())
 }
 
 func (session *Session) recordLinks(reply *pb.Reply) {

@@ -235,6 +235,9 @@ func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, curren
 	}
 	if reply == nil {
 		reply, err = shard.session.Call(ctx, request)
+		if grant := FindGrant(reply, id); grant != nil && grant.OwnerSite != shard.session.address.Site && !reply.IsSiteHit {
+			shard.session.RecordWANFetch()
+		}
 	}
 
 	shard.mutex.Lock()

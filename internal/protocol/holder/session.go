@@ -64,6 +64,8 @@ type Session struct {
 	cacheBytes int
 	// links is indexed by site.
 	links [fragment.MaxSite + 1]atomic.Pointer[pb.LinkEstimate]
+	// lastWANFetch is a clock.Instant.
+	lastWANFetch atomic.Int64
 	// shards is indexed by shard number. An element is nil until its first use.
 	shards        []atomic.Pointer[shard]
 	lastRequestID atomic.Uint64

@@ -40,6 +40,9 @@ func (request *fetch) isUsableFor(class pb.Class) bool {
 	return request != nil && request.class <= max(class, pb.Class_CLASS_DEMAND)
 }
 
+// isStartedBy reports whether the fetch exists and was started for a read of mount.
+func (request *fetch) isStartedBy(mount uint64) bool { return request != nil && request.mount == mount }
+
 // isWriterOnly reports whether the reply lacks what the fetch's mount has buffered under a write lease.
 func (request *fetch) isWriterOnly() bool {
 	grants := request.reply.GetGrants()

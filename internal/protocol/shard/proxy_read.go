@@ -78,6 +78,7 @@ func (proxy *siteCache) serveProxyRead(request *pb.Message) *pb.Reply {
 		return new(pb.Reply)
 	}
 	if reply := proxy.readByPathLease(request); reply != nil {
+		reply.IsSiteHit = true
 		return reply
 	}
 	if read.IsLocalOnly {
@@ -100,6 +101,7 @@ func (proxy *siteCache) serveProxyRead(request *pb.Message) *pb.Reply {
 		}
 		proxy.replaceForeignFetch(pending)
 		if reply := proxy.findAnswer(pending); reply != nil {
+			reply.IsSiteHit = !pending.own.isStartedBy(pending.mount) && !pending.joined.isStartedBy(pending.mount)
 			return reply
 		}
 		proxy.selectFetch(pending)

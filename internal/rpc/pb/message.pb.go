@@ -1136,6 +1136,8 @@ type Reply struct {
 	// link_estimates accompany the replies to heartbeats and to reads of remote fragments.
 	LinkEstimates []*LinkEstimate   `protobuf:"bytes,91,rep,name=link_estimates,json=linkEstimates,proto3" json:"link_estimates,omitempty"`
 	WorkingSet    *StoredWorkingSet `protobuf:"bytes,92,opt,name=working_set,json=workingSet,proto3" json:"working_set,omitempty"`
+	// is_site_hit answers a Read of a remote fragment: it came from the site's cache or from another mount's fetch. Programs of format 4 never set it.
+	IsSiteHit bool `protobuf:"varint,93,opt,name=is_site_hit,json=isSiteHit,proto3" json:"is_site_hit,omitempty"`
 	// space answers the Heartbeat of a peer.
 	Space *SiteSpace `protobuf:"bytes,31,opt,name=space,proto3" json:"space,omitempty"`
 	// handoff_cursors answers the Heartbeat of a peer.
@@ -1354,6 +1356,13 @@ func (x *Reply) GetWorkingSet() *StoredWorkingSet {
 		return x.WorkingSet
 	}
 	return nil
+}
+
+func (x *Reply) GetIsSiteHit() bool {
+	if x != nil {
+		return x.IsSiteHit
+	}
+	return false
 }
 
 func (x *Reply) GetSpace() *SiteSpace {
@@ -6002,7 +6011,7 @@ const file_message_proto_rawDesc = "" +
 	"\vcheck_loans\x187 \x01(\v2\x12.roamfs.CheckLoansH\x00R\n" +
 	"checkLoans\x12+\n" +
 	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
-	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xaa\v\n" +
+	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xca\v\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -6030,7 +6039,8 @@ const file_message_proto_rawDesc = "" +
 	"\twan_bytes\x18Z \x01(\x04R\bwanBytes\x12;\n" +
 	"\x0elink_estimates\x18[ \x03(\v2\x14.roamfs.LinkEstimateR\rlinkEstimates\x129\n" +
 	"\vworking_set\x18\\ \x01(\v2\x18.roamfs.StoredWorkingSetR\n" +
-	"workingSet\x12'\n" +
+	"workingSet\x12\x1e\n" +
+	"\vis_site_hit\x18] \x01(\bR\tisSiteHit\x12'\n" +
 	"\x05space\x18\x1f \x01(\v2\x11.roamfs.SiteSpaceR\x05space\x12?\n" +
 	"\x0fhandoff_cursors\x18( \x01(\v2\x16.roamfs.HandoffCursorsR\x0ehandoffCursors\x12%\n" +
 	"\x04tree\x18< \x01(\v2\x11.roamfs.TreeReplyR\x04tree\x121\n" +

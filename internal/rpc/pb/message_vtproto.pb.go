@@ -423,6 +423,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Placement = m.Placement
 	r.WanBytes = m.WanBytes
 	r.WorkingSet = m.WorkingSet.CloneVT()
+	r.IsSiteHit = m.IsSiteHit
 	r.Space = m.Space.CloneVT()
 	r.HandoffCursors = m.HandoffCursors.CloneVT()
 	r.Tree = m.Tree.CloneVT()
@@ -3334,6 +3335,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.IsSiteHit {
+		i--
+		if m.IsSiteHit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.WorkingSet != nil {
 		size, err := m.WorkingSet.MarshalToSizedBufferVT(dAtA[:i])
@@ -8628,6 +8641,9 @@ func (m *Reply) SizeVT() (n int) {
 		l = m.WorkingSet.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsSiteHit {
+		n += 3
+	}
 	if m.Takeover != nil {
 		l = m.Takeover.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -13096,6 +13112,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSiteHit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSiteHit = bool(v != 0)
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Takeover", wireType)
@@ -25734,6 +25770,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSiteHit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSiteHit = bool(v != 0)
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Takeover", wireType)
