@@ -42,7 +42,7 @@ func dropIncomingPackets(pid int) error {
 	if err != nil {
 		return fmt.Errorf("open process %d: %w", pid, err)
 	}
-	defer unix.Close(pidDescriptor)
+	defer func() { _ = unix.Close(pidDescriptor) }()
 	for _, descriptor := range descriptors {
 		copied, err := unix.PidfdGetfd(pidDescriptor, int(descriptor), 0)
 		if errors.Is(err, syscall.EBADF) { // It was closed before the last thread had stopped.

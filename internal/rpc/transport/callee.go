@@ -6,13 +6,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-
-	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 )
-
-// clientRequestBudget bounds the bytes of large requests that an endpoint serves for all peers other
-// than nodes. Nodes are exempt because their handlers call each other, which could deadlock.
-const clientRequestBudget = 1 << 30
 
 // callee is the state of a connection's incoming calls.
 type callee struct {
@@ -43,13 +37,8 @@ func (conn *Conn) receiveRequest(stream io.Reader, head header) error {
 		conn.sendResponse(head, Payload{}, refusal)
 		return err
 	}
-	reservedBytes, err := conn.reserveRequestBytes(head.length)
+	request, releaseRequest, err := conn.readRequest(stream, head.length)
 	if err != nil {
-		return err
-	}
-	request, err := conn.readPayload(stream, head.length)
-	if err != nil {
-		conn.endpoint.requestBudget.Release(reservedBytes)
 		return err
 	}
 	ctx, cancel := context.WithCancel(conn.ctx)
@@ -60,9 +49,7 @@ func (conn *Conn) receiveRequest(stream io.Reader, head header) error {
 		response, err := handler(ctx, conn, request)
 		conn.sendResponse(head, response, err)
 		conn.callee.cancelCall(head.callID)
-		if reservedBytes > 0 {
-			conn.endpoint.requestBudget.Release(reservedBytes)
-		}
+		releaseRequest()
 	})
 	return nil
 }
@@ -73,16 +60,6 @@ func (conn *Conn) findCallHandler(service Service) (CallHandler, error) {
 		return nil, fmt.Errorf("%s has no handler for service %d", conn.endpoint.GetIdentity(), service)
 	}
 	return entry.handler, conn.checkRole(service, entry.allowedRoles)
-}
-
-// reserveRequestBytes stops reading the connection while the clientRequestBudget is exhausted.
-func (conn *Conn) reserveRequestBytes(length int) (int64, error) {
-	if length <= minCallWeight || conn.identity.Role == pki.RoleNode {
-		return 0, nil
-	}
-	conn.liveness.isReadSuspended.Store(true)
-	defer conn.liveness.isReadSuspended.Store(false)
-	return int64(length), conn.endpoint.requestBudget.Acquire(conn.ctx, int64(length))
 }
 
 func (conn *Conn) sendResponse(request header, response Payload, err error) {

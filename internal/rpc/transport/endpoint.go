@@ -67,7 +67,6 @@ type Endpoint struct {
 	logger          *slog.Logger
 	messageHandlers [256]atomic.Pointer[handlerEntry[MessageHandler]]
 	callHandlers    [256]atomic.Pointer[handlerEntry[CallHandler]]
-	requestBudget   *semaphore.Weighted
 	handshakes      handshakeQueue
 	refusalLog      rate.Sometimes
 	deferrals       deferralTimer
@@ -77,6 +76,8 @@ type Endpoint struct {
 	latestFormat        format.Version
 	// requiredFormat changes only under mutex.
 	requiredFormat atomic.Uint32
+
+	requestBudget, shortRequestBudget requestBudget
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -90,14 +91,14 @@ type Endpoint struct {
 // closes a connection within 100 ms after credentials start to refuse its certificate.
 func NewEndpoint(credentials *pki.Credentials, logger *slog.Logger) *Endpoint {
 	endpoint := &Endpoint{
-		credentials:   credentials,
-		logger:        logger,
-		latestFormat:  format.Latest,
-		requestBudget: semaphore.NewWeighted(clientRequestBudget),
-		handshakes:    newHandshakeQueue(),
-		refusalLog:    rate.Sometimes{Interval: time.Second},
-		conns:         map[*Conn]struct{}{},
+		credentials:  credentials,
+		logger:       logger,
+		latestFormat: format.Latest,
+		handshakes:   newHandshakeQueue(),
+		refusalLog:   rate.Sometimes{Interval: time.Second},
+		conns:        map[*Conn]struct{}{},
 	}
+	endpoint.requestBudget.bytes, endpoint.shortRequestBudget.bytes = semaphore.NewWeighted(clientRequestBudget), semaphore.NewWeighted(shortRequestBudget)
 	endpoint.ctx, endpoint.cancel = context.WithCancel(context.Background())
 	endpoint.sendGate = newSendGate(clock.Now, func() { go endpoint.pollSendGate() })
 	endpoint.goroutines.Go(endpoint.monitorConnections)

@@ -23,3 +23,11 @@ func (endpoint *Endpoint) FillSendGate() (resume func()) {
 	gate.flightBytes, gate.isPolling = maxFlightLimit, true
 	return gate.startPolling
 }
+
+// ReduceRequestBudget leaves byteCount of the clientRequestBudget.
+func (endpoint *Endpoint) ReduceRequestBudget(byteCount int64) {
+	endpoint.requestBudget.bytes.TryAcquire(clientRequestBudget - byteCount)
+}
+
+// HasPartialRequest reports whether conn is reading a request that has its budget.
+func (conn *Conn) HasPartialRequest() bool { return conn.liveness.partialRequestBudget.Load() != nil }

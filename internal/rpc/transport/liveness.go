@@ -39,6 +39,8 @@ type liveness struct {
 	isAnswerExpected atomic.Bool
 	isAnswerOwed     atomic.Bool
 	isReadSuspended  atomic.Bool
+	// partialRequestBudget is the budget of the request that is being read, or nil.
+	partialRequestBudget atomic.Pointer[requestBudget]
 	// hasDecrypted is set by each received part of a frame, and cleared by each tick.
 	hasDecrypted atomic.Bool
 	// minTimeoutTicks is from SetMinSilenceTimeout.
@@ -142,6 +144,8 @@ func (conn *Conn) checkLiveness(conns []*Conn) {
 		conn.closeWithCause(pki.ErrRevoked)
 	case conn.isSilent(conns, timeoutTicks):
 		conn.closeWithCause(ErrPeerSilent)
+	case conn.hasStalledRequest():
+		conn.closeWithCause(errStalledRequest)
 	case (isReadSuspended || l.isAnswerOwed.Load()) && l.owedTicks.Add(1) == l.ackDelayTicks:
 		conn.sendSignal(kindAck, 0)
 	case l.isAnswerExpected.Load():
