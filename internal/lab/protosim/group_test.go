@@ -143,9 +143,9 @@ func (replica *replica) deliverMessage(message *pb.Message) {
 			replica.leader.Receive(message)
 			replica.runTimers()
 		} else if message.From.Mount != 0 && message.From.Mount <= lease.MaxMountID && message.RequestId != 0 && message.GetReply() == nil && !replica.node.isIsolated {
-			redirect := &pb.Reply{Code: pb.Code_CODE_NOT_LEADER, LeaderNode: replica.group.getLeaderNode()}
+			redirect := &pb.Reply{Code: pb.Code_CODE_NOT_LEADER, LeaderNode: replica.group.getLeaderNode(), Term: replica.group.term}
 			replica.group.site.sim.network.sendOverNode(message.To.Site, replica.node.machine.Node, &pb.Message{
-				From: message.To, To: message.From, RequestId: message.RequestId, Body: &pb.Message_Reply{Reply: redirect},
+				From: message.To, To: message.From, RequestId: message.RequestId, IsPeriodic: message.IsPeriodic, Body: &pb.Message_Reply{Reply: redirect},
 			})
 		}
 	})

@@ -76,6 +76,13 @@ func (session *Session) newHeartbeat(usage []*pb.Usage) *pb.Message {
 	}
 }
 
+// newPeriodicHeartbeat returns a heartbeat whose answer waits for no other reply, and so proves the loss of none.
+func (session *Session) newPeriodicHeartbeat(usage []*pb.Usage) *pb.Message {
+	heartbeat := session.newHeartbeat(usage)
+	heartbeat.IsPeriodic = true
+	return heartbeat
+}
+
 // AddUsage queues usage for the next heartbeat to a shard. Call it from Handler.RunMaintenance.
 func (session *Session) AddUsage(shardNumber uint32, usage *pb.Usage) {
 	shard := session.getShardByNumber(shardNumber)
@@ -100,9 +107,7 @@ func (shard *shard) scheduleHeartbeatLocked(current tick, round *heartbeatRound)
 	usage := shard.usage
 	shard.usage, shard.lastHeartbeat = nil, current.now
 	if shard.needsLeaderAnswerLocked(current.now) || shard.session.isRelay() {
-		heartbeat := shard.session.newHeartbeat(usage)
-		heartbeat.IsPeriodic = true
-		return heartbeat
+		return shard.session.newPeriodicHeartbeat(usage)
 	}
 	round.addShard(shard.leader, shard.number, usage)
 	return nil

@@ -260,12 +260,12 @@ func (shard *shard) receiveReply(node uint32, message *pb.Message) {
 	}
 	requestID, reply := message.RequestId, message.GetReply()
 	if reply.Code == pb.Code_CODE_NOT_LEADER {
-		shard.followRedirect(node, reply.LeaderNode, requestID)
+		shard.followRedirect(node, reply, requestID)
 		return
 	}
 	shard.session.recordLinks(reply)
 	shard.mutex.Lock()
-	isNewLeader := shard.recordAnswerLocked(node, reply.Session)
+	isNewLeader := shard.recordAnswerLocked(node, max(reply.Session, lease.GetFirstSession(reply.Term)))
 	shard.lastProgress = shard.lastAnswer
 	if !message.IsPeriodic {
 		shard.lastAnsweredID = max(shard.lastAnsweredID, requestID)
@@ -322,9 +322,12 @@ func (shard *shard) recordAnswerLocked(node uint32, sessionNumber uint64) (isNew
 	return node != shard.leader
 }
 
-func (shard *shard) followRedirect(node, leader uint32, requestID uint64) {
+// followRedirect ignores a redirect to the leader of an earlier term than that of the latest answer. That node may be dead.
+func (shard *shard) followRedirect(node uint32, redirect *pb.Reply, requestID uint64) {
+	leader := redirect.LeaderNode
 	isKnown := shard.env.HasNode(leader)
 	shard.mutex.Lock()
+	isOutdated := redirect.Term != 0 && lease.GetFirstSession(redirect.Term+1) <= shard.sessionNumber
 	if pending := shard.requests[requestID]; pending != nil && pending.isPrefetch() && node == shard.leader {
 		pending.barrierID = 0 // It is in no queue.
 	}
@@ -333,7 +336,7 @@ func (shard *shard) followRedirect(node, leader uint32, requestID uint64) {
 	} else if leader == 0 && node == shard.env.GetLeader(shard.number) {
 		shard.leadership.RecordDenial(shard.env.Now())
 	}
-	isFollowed := isKnown && node == shard.leader && leader != node && shard.redirectCount < maxRedirectsPerTick
+	isFollowed := isKnown && !isOutdated && node == shard.leader && leader != node && shard.redirectCount < maxRedirectsPerTick
 	if isFollowed {
 		shard.redirectCount++
 	}

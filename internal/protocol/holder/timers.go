@@ -111,9 +111,7 @@ func (shard *shard) runTick(current tick, round *heartbeatRound) (usedBytes int)
 	shard.mutex.Unlock()
 
 	if relayNode != 0 {
-		heartbeat := shard.session.newHeartbeat(nil)
-		heartbeat.IsPeriodic = true
-		shard.sendToRelay(relayNode, heartbeat)
+		shard.sendToRelay(relayNode, shard.session.newPeriodicHeartbeat(nil))
 	}
 	for _, message := range messages {
 		shard.sendMessage(leader, message)
@@ -123,7 +121,7 @@ func (shard *shard) runTick(current tick, round *heartbeatRound) (usedBytes int)
 			switch {
 			case node == leader:
 			case hasAwaitedRequests || shard.session.isRelay():
-				shard.sendMessage(node, shard.session.newHeartbeat(nil))
+				shard.sendMessage(node, shard.session.newPeriodicHeartbeat(nil))
 			default:
 				round.addShard(node, shard.number, nil)
 			}

@@ -1119,7 +1119,7 @@ type Reply struct {
 	Moves []*Pointer `protobuf:"bytes,13,rep,name=moves,proto3" json:"moves,omitempty"`
 	// links answers FindChildren.
 	Links []*ChildLink `protobuf:"bytes,14,rep,name=links,proto3" json:"links,omitempty"`
-	// term answers Heartbeat.
+	// term answers Heartbeat. With CODE_NOT_LEADER it is the latest announced term, or 0 if that is unknown.
 	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
 	// outbox_end, if not 0, is the end of the sender's outbox for the receiver when it made grants.
 	OutboxEnd uint64 `protobuf:"varint,16,opt,name=outbox_end,json=outboxEnd,proto3" json:"outbox_end,omitempty"`

@@ -64,11 +64,12 @@ func TestNonLeaderNamesTheLeader(t *testing.T) {
 	mount := newTestMount(c, 1)
 	for node := uint32(1); node <= 5; node++ {
 		c.WaitUntil("the node answers as the leader or names it", func() bool {
-			reply, leader := mount.sendOnce(node, &pb.Message{Fragment: fragment.RootID, Body: &pb.Message_Read{Read: &pb.Read{}}}), mount.watcher.GetLeader(0)
+			reply := mount.sendOnce(node, &pb.Message{Fragment: fragment.RootID, Body: &pb.Message_Read{Read: &pb.Read{}}})
+			leader, term := mount.watcher.GetLeaderAndTerm(0)
 			if node == leader {
 				return len(reply.GetGrants()) == 1
 			}
-			return reply.GetCode() == pb.Code_CODE_NOT_LEADER && reply.LeaderNode == leader && leader != 0
+			return reply.GetCode() == pb.Code_CODE_NOT_LEADER && reply.LeaderNode == leader && leader != 0 && reply.Term == term
 		})
 	}
 }

@@ -135,18 +135,18 @@ func (router *router) redirectMessage(message *pb.Message) {
 	if message.RequestId == 0 || message.GetReply() != nil {
 		return
 	}
-	leader := router.node.watcher.GetLeader(message.To.Shard)
+	leader, term := router.node.watcher.GetLeaderAndTerm(message.To.Shard)
 	if leader == router.node.number {
 		leader = 0
 	}
 	if replica := router.node.replicas[message.To.Shard].Load(); replica != nil && replica.isStartingToLead() {
 		leader = router.node.number
 	}
-	router.sendReply(message, &pb.Reply{Code: pb.Code_CODE_NOT_LEADER, LeaderNode: leader})
+	router.sendReply(message, &pb.Reply{Code: pb.Code_CODE_NOT_LEADER, LeaderNode: leader, Term: term})
 }
 
 func (router *router) sendReply(request *pb.Message, reply *pb.Reply) {
-	router.sendMessage(&pb.Message{From: request.To, To: request.From, RequestId: request.RequestId, Body: &pb.Message_Reply{Reply: reply}})
+	router.sendMessage(&pb.Message{From: request.To, To: request.From, RequestId: request.RequestId, IsPeriodic: request.IsPeriodic, Body: &pb.Message_Reply{Reply: reply}})
 }
 
 func (router *router) routeEnvelope(message envelope) {

@@ -67,6 +67,17 @@ func (watcher *Watcher) GetLeader(group uint32) uint32 {
 	return watcher.leaders[index].Load()
 }
 
+// GetLeaderAndTerm is GetLeader with the highest term that any node has announced for group.
+func (watcher *Watcher) GetLeaderAndTerm(group uint32) (node uint32, term uint64) {
+	index, isValid := watcher.getGroupIndex(group)
+	if !isValid {
+		return 0, 0
+	}
+	watcher.mutex.Lock()
+	defer watcher.mutex.Unlock()
+	return watcher.leaders[index].Load(), watcher.terms[index]
+}
+
 // GetDegradation returns the state that node last announced, which is nil for a healthy node.
 func (watcher *Watcher) GetDegradation(node uint32) *pb.Degradation {
 	stored, _ := watcher.degradations.Load(node)
