@@ -74,7 +74,7 @@ func (plan *planner) replayMissingNames(running *replay) {
 			ids = append(ids, access.Member.ID)
 		}
 		if len(access.Member.MissingNames) > 0 {
-			names.waiting = append(names.waiting, &waitingNames{replayedMember: running.states[access.Member]})
+			names.waiting = append(names.waiting, &waitingNames{replayedMember: running.accessed[names.cursor]})
 		}
 	}
 	plan.nameReplayer.ExpectUses(ids)

@@ -94,8 +94,12 @@ type planner struct {
 	evidence
 	recorder
 	replays []*replay
+	// memberLoads has the latest Load in flight for each member. The sets under the heads of one recording have the same ones.
+	memberLoads map[uint64]*request
 	// isRamping states that a replay needs another round after rampInterval, even if nothing happens.
 	isRamping bool
+	// recordedHitCount counts the accesses that a recorded set has predicted in time.
+	recordedHitCount int
 	// scans wait for a stall on the WAN. lastWANStall is the end of the latest one, or 0.
 	scans        []queuedScan
 	lastWANStall clock.Instant
@@ -124,6 +128,7 @@ func newPlanner(view View, config Config) *planner {
 	plan := &planner{
 		site: config.Site, maxNodeCount: uint64(config.MetadataCacheBytes / fileCost), maxMountBytes: int64(config.BlockCacheBytes / 2),
 		evidence: evidence{tree: newTree(view)}, recorder: newRecorder(), nameReplayer: config.NameReplayer, counters: new(Counters),
+		memberLoads: map[uint64]*request{},
 	}
 	plan.accounts[plan.site] = newLANAccount()
 	return plan
@@ -169,6 +174,9 @@ func (plan *planner) observeAccess(access *Access) {
 	}
 	isPredicted, isRecorded := plan.observeReplays(access)
 	plan.recordAccess(access, isRecorded)
+	if isRecorded && access.MissedAt == 0 && access.ReadAhead.End == 0 {
+		plan.recordedHitCount++
+	}
 	if plan.observeText(access); access.isWANStall {
 		plan.lastWANStall = plan.now
 		plan.counters.WANStallCount.Add(1)

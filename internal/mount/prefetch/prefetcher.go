@@ -93,7 +93,7 @@ func (prefetcher *Prefetcher) isRepetition(access *Access) bool {
 		key[0] = access.Inode.Id
 	}
 	if access.Kind == KindRead {
-		key[2], key[3] = access.Offset/workingset.PageLength, (access.Offset+uint64(access.Length))/workingset.PageLength
+		key[2], key[3] = workingset.GetPageRange(access.Offset, access.Length)
 	} else {
 		key[2] = uint64(access.Length)
 	}
@@ -162,7 +162,7 @@ func (prefetcher *Prefetcher) runPlanner() {
 		}
 		prefetcher.mutex.Unlock()
 
-		start := clock.Now()
+		start, previousHitCount := clock.Now(), plan.recordedHitCount
 		for index := range accesses {
 			plan.observeAccess(&accesses[index])
 		}
@@ -183,9 +183,13 @@ func (prefetcher *Prefetcher) runPlanner() {
 			prefetcher.cancel()
 			return
 		}
-		time.Sleep(max(planPauseFactor*clock.Now().Sub(start), minPlanPause))
-		if plan.isRamping { // Shorter rounds would only split the batches.
-			time.Sleep(rampInterval - clock.Now().Sub(start))
+		duration, minPause := clock.Now().Sub(start), minPlanPause
+		// Shorter rounds would only split the batches of a ramp, or cost a wakeup for each call that a replay has already served.
+		if plan.isRamping || len(accesses) > 0 && plan.recordedHitCount-previousHitCount == len(accesses) {
+			minPause = rampInterval - duration
+		}
+		time.Sleep(max(planPauseFactor*duration, minPause))
+		if plan.isRamping {
 			continue
 		}
 		select {

@@ -221,7 +221,7 @@ func (running *replay) sortWaitingPages() {
 		return
 	}
 	running.follower.isUnsorted = running.cursor < len(running.isUsed)
-	getRank := func(index int) int { return running.states[running.set.Accesses[index].Member].getRank() }
+	getRank := func(index int) int { return running.accessed[index].getRank() }
 	slices.SortStableFunc(running.waiting, func(a, b int) int { return getRank(a) - getRank(b) })
 }
 

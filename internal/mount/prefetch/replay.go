@@ -57,11 +57,15 @@ type replay struct {
 	// members is indexed by the current ID.
 	members map[uint64]*replayedMember
 	states  map[*workingset.Member]*replayedMember
+	// accessed has the member of each access.
+	accessed []*replayedMember
 	// byName has the files, which a save may have replaced.
 	byName map[setKey]*replayedMember
 	// isUsed has an element for each access of the set. Those below cursor have been admitted.
 	isUsed []bool
 	cursor int
+	// The members below memberCursor have been requested.
+	memberCursor int
 	// unusedBytes is the cost of the admitted accesses that have not been used.
 	unusedBytes        int64
 	useCount           int
@@ -78,6 +82,8 @@ type replay struct {
 	rewindCount int
 	// isLocated has, for each access, whether it was requested with the recorded slices before the inode had arrived.
 	isLocated []bool
+	// isRequested has, for each access, whether its pages were requested with the slices of the inode.
+	isRequested []bool
 	// loadCount is the number of members in flight, and rangeCount that of the requests for pages.
 	loadCount, rangeCount int
 	// inFlightAt is the latest round that has had one of those. An overloaded site can delay them, and so all uses, for a minute.
@@ -100,6 +106,8 @@ type replayedMember struct {
 	inode               *pb.Inode
 	site                uint32
 	isLoaded, isRenamed bool
+	// hasRecordedPages states that the file had extents, and so probably has no inline content.
+	hasRecordedPages bool
 	// hasPages states that a follower fetches the whole file, which a walk with fileDepth has found.
 	hasPages, isOpened bool
 	fileDepth          int
@@ -154,14 +162,17 @@ func (plan *planner) addReplay(key setKey, set *workingset.Set) *replay {
 func (running *replay) addAccesses(maxCount uint64) {
 	for _, access := range running.set.Accesses[len(running.isUsed):min(uint64(len(running.set.Accesses)), maxCount)] {
 		running.isUsed, running.isInMount, running.isLocated = append(running.isUsed, false), append(running.isInMount, false), append(running.isLocated, false)
-		running.finishedAt = append(running.finishedAt, 0)
+		running.finishedAt, running.isRequested = append(running.finishedAt, 0), append(running.isRequested, false)
 		if member := access.Member; access.IsMember() {
 			state := &replayedMember{Member: member, site: fragment.GetHome(member.ID)}
 			running.members[member.ID], running.states[member] = state, state
 			if member.Name != "" {
 				running.byName[setKey{member.Parent, member.Name}] = state
 			}
+		} else {
+			running.states[member].hasRecordedPages = true
 		}
+		running.accessed = append(running.accessed, running.states[access.Member])
 	}
 }
 
@@ -189,7 +200,7 @@ func (plan *planner) observeReplays(access *Access) (isPredicted, isRecorded boo
 		if running.follower != nil && plan.nameReplayer != nil && access.Inode == nil {
 			running.follower.probes.observeFailedLookup(access.Directory, plan.nameReplayer)
 		}
-		isCovered := plan.markUsed(running, member, access, 0, workingset.Pages{})
+		isCovered := plan.markUsed(running, member, access, 0, nil)
 		if access.Kind == KindRead && len(access.Inode.Slices) > 0 {
 			for unitIndex, pages := range workingset.IterateUnits(access.Offset, access.Length) {
 				isCovered = plan.markUsed(running, member, access, unitIndex, pages) && isCovered
@@ -252,7 +263,7 @@ func (plan *planner) markUsed(running *replay, member *replayedMember, used *Acc
 	if !access.Pages.Contains(pages) {
 		if running.isExact() && used.isWANStall && !slices.Contains(running.inexact, index) {
 			if running.inexact = append(running.inexact, index); !running.isExact() {
-				plan.rewindCursor(running)
+				plan.rewindCursor(running, true)
 			}
 		}
 		return false
@@ -263,7 +274,7 @@ func (plan *planner) markUsed(running *replay, member *replayedMember, used *Acc
 	finishedAt := running.finishedAt[index]
 	isLost := isMissed && finishedAt != 0 && finishedAt.Add(minLossDelay) <= used.MissedAt
 	if isLost && (access.IsMember() && plan.getAccount(used.MissedSite).isWAN || used.isWANStall) {
-		plan.rewindCursor(running)
+		plan.rewindCursor(running, !access.IsMember())
 	}
 	// References that are never used can exhaust the lead, and the guesses must then take over.
 	return running.follower == nil || index < running.cursor
@@ -271,16 +282,25 @@ func (plan *planner) markUsed(running *replay, member *replayedMember, used *Acc
 
 // rewindCursor admits the set again, after an application has missed what had been requested. A failed request or a
 // new leader loses many members at once, and each would cost a round trip. What is still cached costs no transfer.
-func (plan *planner) rewindCursor(running *replay) {
+// Pages need no lease, so those that have been requested are repeated only with includesPages.
+func (plan *planner) rewindCursor(running *replay, includesPages bool) {
 	if plan.now.Sub(running.rewoundAt) < minRewindInterval<<running.rewindCount/2 {
 		return
 	}
 	plan.counters.RewindCount.Add(1)
 	running.rewoundAt, running.rewindCount = plan.now, running.rewindCount+1
-	running.cursor, running.unusedBytes, running.mountBytes, running.waiting = 0, 0, 0, nil
-	clear(running.isInMount)
-	clear(running.isLocated)
-	clear(running.finishedAt)
+	running.cursor, running.memberCursor, running.unusedBytes, running.waiting = 0, 0, 0, nil
+	if includesPages {
+		running.mountBytes = 0
+		clear(running.isInMount)
+		clear(running.isLocated)
+		clear(running.isRequested)
+	}
+	for index, isRequested := range running.isRequested {
+		if !isRequested {
+			running.finishedAt[index] = 0
+		}
+	}
 	for _, member := range running.states {
 		member.isLoaded = false
 	}
@@ -311,14 +331,18 @@ func (plan *planner) planReplays() {
 // the requests for their pages depend on them.
 func (plan *planner) admitAccesses(running *replay) {
 	maxUnusedBytes, isRamping := plan.getLead(running)
-	for ; running.cursor < len(running.isUsed) && running.unusedBytes < maxUnusedBytes && plan.inFlightCount < maxRequestCount; running.cursor++ {
+	end := len(running.isUsed)
+	if running.follower == nil && running.cursor == 0 && running.rewindCount == 0 {
+		end, isRamping = min(end, firstRoundAccessCount), true
+	}
+	for ; running.cursor < end && running.unusedBytes < maxUnusedBytes && plan.inFlightCount < maxRequestCount; running.cursor++ {
 		access := running.set.Accesses[running.cursor]
 		if !running.isUsed[running.cursor] {
 			running.unusedBytes += getAccessCost(access)
 		}
-		if access.IsMember() {
-			plan.loadMember(running, running.cursor)
-		} else if !running.isUsed[running.cursor] || running.rewindCount == 0 {
+		if access.IsMember() && running.cursor >= running.memberCursor {
+			plan.admitMembers(running)
+		} else if !access.IsMember() && !running.isRequested[running.cursor] && (!running.isUsed[running.cursor] || running.rewindCount == 0) {
 			running.waiting = append(running.waiting, running.cursor)
 		}
 	}
@@ -327,10 +351,10 @@ func (plan *planner) admitAccesses(running *replay) {
 
 // getLead returns the bytes by which running may be ahead of the applications, and whether time alone will raise that.
 func (plan *planner) getLead(running *replay) (byteCount int64, isRamping bool) {
-	step, maxRate := int64(minLeadStep), 0.0
+	step, maxRate := int64(minLeadStep), plan.getMaxWANRate()
 	for _, budget := range plan.accounts {
 		if budget != nil && budget.isWAN {
-			step, maxRate = max(step, budget.stallBytes), max(maxRate, float64(budget.stallBytes)/budget.roundTrip.Seconds())
+			step = max(step, budget.stallBytes)
 		}
 	}
 	byteCount = step * int64(min(initialLeadStalls+running.useCount, maxLeadStalls))
@@ -341,48 +365,19 @@ func (plan *planner) getLead(running *replay) (byteCount int64, isRamping bool) 
 	return byteCount, false
 }
 
-// loadMember requests the member of the access at index unless the mount has it.
-func (plan *planner) loadMember(running *replay, index int) {
-	member := running.states[running.set.Accesses[index].Member]
-	refreshMember := func() (isComplete bool) {
-		cached := plan.view.GetCached(member.ID)
-		if member.inode = omitXattrs(cached.Inode); cached.Inode != nil {
-			member.site = cached.Site
-		}
-		return cached.HasData || cached.Inode != nil && !fragment.IsDirectory(member.ID) && member.InlineLength == 0
-	}
-	finishLoad := func() {
-		member.isLoaded, running.finishedAt[index] = true, plan.now
-		// A save has replaced the file. Its directory came earlier in the set.
-		if current := plan.view.GetCachedChild(member.Parent, member.Name); current != 0 && current != member.ID && !member.isRenamed && !fragment.IsDirectory(current) {
-			delete(running.members, member.ID)
-			member.ID, member.isLoaded, member.isRenamed, running.members[current] = current, false, true, member
-			running.finishedAt[index] = 0
-			plan.loadMember(running, index)
+// getMaxWANRate returns the bytes per second of the fastest link that the applications have used, or 0.
+func (plan *planner) getMaxWANRate() (maxRate float64) {
+	for _, budget := range plan.accounts {
+		if budget != nil && budget.isWAN {
+			maxRate = max(maxRate, float64(budget.stallBytes)/budget.roundTrip.Seconds())
 		}
 	}
-	if refreshMember() {
-		finishLoad()
-		return
-	}
-	options := loadOptions{budget: plan.getAccount(member.site), class: pb.Class_CLASS_PREFETCH, isReplayed: true, maxEntries: uint32(min(plan.maxNodeCount, fragment.MaxEntryCount))}
-	if member.InlineLength > 0 || fragment.IsDirectory(member.ID) {
-		options.maxContent = fragment.MaxInlineLength
-	}
-	if running.follower != nil && fragment.IsDirectory(member.ID) {
-		options.listedFileBytes, options.pushedBytes = referencedFileBytes, referencedTreeBytes
-	}
-	running.loadCount++
-	plan.loadFragment(member.ID, options, fileCost+int64(member.InlineLength), func(float64) {
-		running.loadCount--
-		refreshMember()
-		finishLoad()
-	})
+	return maxRate
 }
 
 // requestPages reports whether the access at index needs nothing more.
 func (plan *planner) requestPages(running *replay, index int) bool {
-	member := running.states[running.set.Accesses[index].Member]
+	member := running.accessed[index]
 	switch {
 	case !member.isLoaded && len(member.Slices) > 0 && !running.isLocated[index]:
 		// Extents are immutable, so outdated slices cost only their bytes.
@@ -394,10 +389,10 @@ func (plan *planner) requestPages(running *replay, index int) bool {
 	case member.inode == nil:
 		running.finishedAt[index] = plan.now
 		return true
-	case running.isLocated[index] && member.HasSlices(member.inode.Slices):
-		return true
 	default:
-		return plan.requestAccess(running, index, member.inode, member.site)
+		isLocated := running.isLocated[index] && member.HasSlices(member.inode.Slices)
+		running.isRequested[index] = isLocated || plan.requestAccess(running, index, member.inode, member.site)
+		return running.isRequested[index]
 	}
 }
 

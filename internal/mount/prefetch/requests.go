@@ -40,6 +40,8 @@ type request struct {
 	byteCount int64
 	// callbacks run at its end, with the share of byteCount that crossed the WAN.
 	callbacks []func(wanShare float64)
+	// isFinished states that they have begun to run.
+	isFinished bool
 
 	// These are the result.
 	wanBytes   int64
@@ -84,8 +86,8 @@ func (added *request) isFull() bool {
 	return fragmentCount == maxLoadCount || added.byteCount >= maxLoadBytes || fragmentCount*int(added.load.ListedFileBytes) >= maxListedBytes
 }
 
-// loadFragment adds id to a Load.
-func (current *round) loadFragment(id uint64, options loadOptions, byteCount int64, callback func(wanShare float64)) {
+// loadFragment adds id to a Load, and returns that.
+func (current *round) loadFragment(id uint64, options loadOptions, byteCount int64, callback func(wanShare float64)) *request {
 	key := batchKey{options, fragment.GetShard(id)}
 	batch := current.batches[key]
 	if batch == nil || batch.isFull() {
@@ -101,6 +103,7 @@ func (current *round) loadFragment(id uint64, options loadOptions, byteCount int
 	}
 	batch.load.Fragments = append(batch.load.Fragments, id)
 	batch.addBytes(byteCount, callback)
+	return batch
 }
 
 // loadRanges requests ranges of file, which have byteCount bytes.
@@ -112,6 +115,7 @@ func (current *round) loadRanges(added *request, byteCount int64, callback func(
 // finishRequest runs the callbacks of done, whose result is set.
 func (current *round) finishRequest(done *request) {
 	current.inFlightCount--
+	done.isFinished = true
 	if done.budget != nil {
 		*done.budget.getInFlightBytes(done.class) -= done.byteCount
 	}

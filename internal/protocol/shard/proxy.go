@@ -46,6 +46,7 @@ type siteCache struct {
 	// loads has the latest Load in flight of each fragment.
 	loads           holder.FetchIndex[uint64, *remoteLoad]
 	cachedSets      *simplelru.LRU[linkKey, cachedSet]
+	setStores       *simplelru.LRU[linkKey, setStore]
 	workingSetLocks task.MutexMap[linkKey]
 	pinLeaseLocks   task.MutexMap[uint64]
 	// watcherCounts has, by fragment, the number of reads that any change of it wakes.
@@ -65,7 +66,8 @@ func newSiteCache(
 		termContext: term, table: table, cache: cache, peers: peers, rpc: rpc, locator: locator, registry: registry, writers: writers,
 		grantor: grantor, children: children, peerPins: newPeerPinReader(term, peers, rpc, children), prefetch: prefetch,
 		fetches: map[uint64]*fetch{}, subjectFetches: map[fetchSubject]*fetch{}, listingFetches: map[uint64]*fetch{}, loads: map[uint64]*remoteLoad{},
-		cachedSets: newLRU[linkKey, cachedSet](maxCachedSetCount), watcherCounts: counterMap{}, recalledWriters: newLRU[uint64, recalledWriter](maxRecentCount),
+		cachedSets: newLRU[linkKey, cachedSet](maxCachedSetCount), setStores: newLRU[linkKey, setStore](maxCachedSetCount),
+		watcherCounts: counterMap{}, recalledWriters: newLRU[uint64, recalledWriter](maxRecentCount),
 		queuedWriters: counterMap{},
 	}
 }

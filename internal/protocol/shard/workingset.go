@@ -22,6 +22,27 @@ type cachedSet struct {
 	expiresAt clock.Instant
 }
 
+// setStore is the latest store of a set that a mount of this site has been allowed.
+type setStore struct {
+	mount      uint64
+	admittedAt clock.Instant
+}
+
+// admitSetStore reports false if another mount of this site has stored the set of request within cachedSetTimeout. The mounts of a farm
+// merge their recordings into the same old set at once, so each store would only replace the one before it.
+func (proxy *siteCache) admitSetStore(request *pb.Message) bool {
+	key, mount := linkKey{request.Fragment, string(request.GetWorkingSet().Name)}, request.From.Mount
+	if mount == 0 {
+		return true
+	}
+	now := proxy.env.Now()
+	if last, found := proxy.setStores.Peek(key); found && last.mount != mount && now.Sub(last.admittedAt) < cachedSetTimeout {
+		return false
+	}
+	proxy.setStores.Add(key, setStore{mount, now})
+	return true
+}
+
 func (server *readServer) serveOwnedWorkingSet(request *pb.Message) *pb.Reply {
 	set := request.GetWorkingSet()
 	switch {
@@ -29,6 +50,8 @@ func (server *readServer) serveOwnedWorkingSet(request *pb.Message) *pb.Reply {
 		return &pb.Reply{WorkingSet: server.view.FindWorkingSet(request.Fragment, set.GetName())}
 	case !server.env.HasFreeSpace():
 		return makeErrno(syscall.ENOSPC)
+	case !server.siteCache.admitSetStore(request):
+		return new(pb.Reply)
 	}
 	stored := &pb.StoredWorkingSet{Directory: request.Fragment, Name: set.Name, Content: set.Content}
 	server.proposeCommand(&pb.Command{Kind: &pb.Command_StoreWorkingSet{StoreWorkingSet: stored}})
@@ -90,6 +113,9 @@ func (proxy *siteCache) serveRemoteWorkingSet(request *pb.Message) *pb.Reply {
 			proxy.workingSetLocks.TryGo(proxy.scheduler, key, func() { proxy.relayWorkingSet(key, question) })
 		}
 		return &pb.Reply{WorkingSet: cached.set}
+	}
+	if len(asked.GetContent()) > 0 && !proxy.admitSetStore(request) {
+		return new(pb.Reply)
 	}
 	defer proxy.workingSetLocks.Lock(proxy.scheduler, key)()
 	return proxy.relayWorkingSet(key, request)

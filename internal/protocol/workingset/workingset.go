@@ -194,7 +194,7 @@ func (set *Set) Encode() []byte {
 			}
 			encoded := &pb.WorkingSetAccess{MemberIndex: indices[access.Member], UnitIndex: access.UnitIndex, Weight: access.weight}
 			if !access.IsMember() {
-				encoded.Blocks, encoded.Pages = access.Pages.encode()
+				access.Pages.encode(encoded)
 			}
 			if !access.IsMember() && pageBytes < locatedBytes {
 				message.Members[encoded.MemberIndex].Slices = access.Member.Slices
@@ -232,7 +232,7 @@ func Decode(encoded []byte) (*Set, error) {
 		if len(member.Slices) > MaxSliceCount || slices.ContainsFunc(member.Slices, func(slice *pb.Slice) bool { return slice.Extent == nil }) {
 			return nil, fmt.Errorf("member %d of the working set has a slice without an extent, or more than %d slices", access.MemberIndex, MaxSliceCount)
 		}
-		set.copyAccess(Access{Member: member, UnitIndex: access.UnitIndex, Pages: decodePages(access.Blocks, access.Pages)}, min(access.Weight, maxWeight))
+		set.copyAccess(Access{Member: member, UnitIndex: access.UnitIndex, Pages: decodePages(access)}, min(access.Weight, maxWeight))
 	}
 	return set, nil
 }

@@ -14,7 +14,7 @@ import (
 func recordFiles(names ...string) *Set {
 	set := new(Set)
 	for index, name := range names {
-		set.AddPages(set.AddMember(Member{ID: fragment.NewID(1, 0, uint64(index+1), false), Parent: fragment.RootID, Name: name}), 3, Pages{0b101})
+		set.AddPages(set.AddMember(Member{ID: fragment.NewID(1, 0, uint64(index+1), false), Parent: fragment.RootID, Name: name}), 3, Pages{{0, 1}, {2, 3}})
 	}
 	return set
 }

@@ -578,7 +578,10 @@ type WorkingSetAccess struct {
 	// weight rises with each recording that has the access, and falls with each that lacks it.
 	Weight uint32 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
 	// pages has one bit for each other used 4 KiB of the unit, from the lowest bit of the first byte. Trailing zeros are omitted.
-	Pages         []byte `protobuf:"bytes,5,opt,name=pages,proto3" json:"pages,omitempty"`
+	Pages []byte `protobuf:"bytes,5,opt,name=pages,proto3" json:"pages,omitempty"`
+	// page_steps, unless empty, replaces blocks and pages, which cover it. It has the distance from the previous range's end,
+	// and the length, of each used range, in units of 512 bytes. Programs of format 4 ignore it.
+	PageSteps     []uint32 `protobuf:"varint,6,rep,packed,name=page_steps,json=pageSteps,proto3" json:"page_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +651,13 @@ func (x *WorkingSetAccess) GetPages() []byte {
 	return nil
 }
 
+func (x *WorkingSetAccess) GetPageSteps() []uint32 {
+	if x != nil {
+		return x.PageSteps
+	}
+	return nil
+}
+
 var File_prefetch_proto protoreflect.FileDescriptor
 
 const file_prefetch_proto_rawDesc = "" +
@@ -698,14 +708,16 @@ const file_prefetch_proto_rawDesc = "" +
 	"\vdigit_count\x18\x03 \x01(\rR\n" +
 	"digitCount\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\rR\x05index\x12\x18\n" +
-	"\anumbers\x18\x05 \x01(\x06R\anumbers\"\x9a\x01\n" +
+	"\anumbers\x18\x05 \x01(\x06R\anumbers\"\xb9\x01\n" +
 	"\x10WorkingSetAccess\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x1d\n" +
 	"\n" +
 	"unit_index\x18\x02 \x01(\x04R\tunitIndex\x12\x16\n" +
 	"\x06blocks\x18\x03 \x01(\rR\x06blocks\x12\x16\n" +
 	"\x06weight\x18\x04 \x01(\rR\x06weight\x12\x14\n" +
-	"\x05pages\x18\x05 \x01(\fR\x05pagesB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	"\x05pages\x18\x05 \x01(\fR\x05pages\x12\x1d\n" +
+	"\n" +
+	"page_steps\x18\x06 \x03(\rR\tpageStepsB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_prefetch_proto_rawDescOnce sync.Once

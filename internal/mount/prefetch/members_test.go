@@ -1,0 +1,77 @@
+package prefetch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/workingset"
+)
+
+// startSmallFileReplays starts replayCount replays of nearly the same fileCount files.
+func (sim *model) startSmallFileReplays(replayCount, fileCount, fileLength int) {
+	for index := range fileCount {
+		sim.addFile(fmt.Sprint("shot/", index), fileLength)
+	}
+	sim.plan.now, sim.isChanged = sim.now, true
+	sim.plan.getAccount(ownerSite)
+	for head := range replayCount {
+		set := new(workingset.Set)
+		for index := head; index < fileCount; index++ {
+			set.AddMember(workingset.Member{ID: sim.ids[fmt.Sprint("shot/", index)], Parent: sim.ids["shot"], Name: fmt.Sprint(index), InlineLength: uint32(fileLength)})
+		}
+		sim.plan.startReplay(setKey{sim.ids["shot"], fmt.Sprint(head)}, set)
+	}
+}
+
+func TestReplaysOfTheSameFilesShareTheirLoads(t *testing.T) {
+	t.Parallel()
+	const fileCount = 200
+	sim := newModel(newFileSystem())
+	sim.startSmallFileReplays(maxStoredHeadCount, fileCount, 60_000)
+	sim.runFor(3 * roundTrip)
+	if count := sim.plan.counters.Replayed.FragmentCount.Load(); count != fileCount || len(sim.hasData) != fileCount {
+		t.Errorf("%d fragments were requested and %d have arrived, expected %d", count, len(sim.hasData), fileCount)
+	}
+	for _, running := range sim.plan.replays {
+		if running.loadCount != 0 || len(sim.plan.memberLoads) != 0 {
+			t.Errorf("replay %v waits for %d members, and %d are in flight", running.key, running.loadCount, len(sim.plan.memberLoads))
+		}
+	}
+}
+
+func TestReplayRequestsItsMembersInTwoRounds(t *testing.T) {
+	t.Parallel()
+	const fileCount = 3000
+	sim := newModel(newFileSystem())
+	sim.startSmallFileReplays(1, fileCount, 3000)
+	for round, expectedCount := range []int64{firstRoundAccessCount, fileCount} {
+		sim.plan.planRequests(sim.now.Add(time.Duration(round) * rampInterval))
+		if count := sim.plan.counters.Replayed.FragmentCount.Load(); count != expectedCount {
+			t.Errorf("%d members were requested up to round %d, expected %d", count, round, expectedCount)
+		}
+	}
+}
+
+func TestLostMemberRepeatsOnlyThePagesThatWereNotRequested(t *testing.T) {
+	t.Parallel()
+	const fileCount = 8
+	sim := newModel(newFileSystem())
+	files := sim.startWholeFileReplay(fileCount)
+	sim.plan.replays[0].members[files[0].Id].Slices = nil
+	for _, next := range sim.plan.planRequests(sim.now) {
+		if next.load != nil && next.load.Fragments[0] == files[0].Id {
+			sim.plan.finishRequest(next) // It has failed.
+		} else {
+			sim.startRequest(next)
+		}
+	}
+	sim.runFor(3 * roundTrip)
+	clear(sim.hasData)
+	sim.plan.observeAccess(&Access{Kind: KindLookup, Inode: files[1], Site: ownerSite, MissedSite: ownerSite, MissedAt: sim.now.Add(-tick), time: sim.now})
+	sim.isChanged = true
+	sim.runFor(3 * roundTrip)
+	if byteCount := sim.plan.counters.Replayed.RangeBytes.Load(); byteCount != fileCount<<20 || len(sim.hasData) != fileCount {
+		t.Errorf("%d bytes of pages were requested and %d members are cached, expected %d MiB and as many members", byteCount, len(sim.hasData), fileCount)
+	}
+}
