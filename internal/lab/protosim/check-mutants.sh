@@ -117,6 +117,9 @@ check_mutant lease-kept-without-freeze LeavesDuringAForwarded 'stale or wrong re
 check_mutant mount-recovery-wait NewPeerAcknowledges 'stale or wrong read' \
   protocol/shard/proxy.go 'proxy.registry.waitForEarlierLeases(ids, isMount)' ''
 
+check_mutant lease-before-enrollment MountsOfAFarmShare 'lease without enrollment' \
+  protocol/shard/registry_batch.go 'registry.scheduler.Wait(&batch.applied, task.Never)' ''
+
 check_mutant pinned-times RandomRuns 'times went back' \
   protocol/lease/cache.go 'cache.recordPinnedTimes(grant)' ''
 

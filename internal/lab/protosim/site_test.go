@@ -232,6 +232,7 @@ func (env *environment) HasFreeSpace() bool   { return !env.getSite().isFull }
 
 func (env *environment) Send(message *pb.Message) {
 	env.getSite().sim.checkMessageFormat(message)
+	env.checkEnrollment(message)
 	if site := env.getSite(); !env.replica.node.isIsolated {
 		site.sim.network.sendOverNode(site.number, env.replica.node.machine.Node, message)
 	}

@@ -70,6 +70,8 @@ func (leader *Leader) startRequest(request *pb.Message) {
 	isFollowing := isMountLoad && leader.siteCache.followRunningLoads(request.GetLoad(), func() { leader.startTask(key, request) })
 	if !isFollowing {
 		leader.startTask(key, request)
+	} else if !request.GetLoad().IsForSite {
+		leader.registry.startEnrollment(getHolder(from))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // lateHeartbeatSilence starts the frequent heartbeats that make outages below lease.RenewalInterval visible.
@@ -25,10 +26,14 @@ type loggedOutages struct {
 
 // RecordResult must get the result of each applied command, with the time after its commit.
 func (outages *LoggedOutages) RecordResult(result *state.Result, now clock.Instant) {
-	change := result.HolderRegistryChange
-	if change == nil || change.Mount != 0 || change.Remove {
-		return
+	for _, change := range result.RegistryChanges {
+		if change.Mount == 0 && !change.Remove {
+			outages.recordChange(change, now)
+		}
 	}
+}
+
+func (outages *LoggedOutages) recordChange(change *pb.ChangeHolderRegistry, now clock.Instant) {
 	if logged := &outages[change.Site]; change.RemainingLeaseNs == nil {
 		*logged = loggedOutages{ended: logged.getHistory(now)}
 	} else if logged.currentStart == 0 {

@@ -58,25 +58,37 @@ func (heartbeats *heartbeatManager) serveHeartbeat(request *pb.Message, heartbea
 	// A mount that has returned from a long silence may refer to fragments that it does not read again.
 	if holder.Mount != 0 && !heartbeat.GetClose() && !heartbeats.registry.isEnrolled(holder) && !heartbeats.registry.isChanging(holder) &&
 		holder.Mount <= lease.MaxMountID && !heartbeats.view.IsRegistered(holder.Mount) {
-		heartbeats.scheduler.Go(func() { heartbeats.registry.enrollHolder(holder) })
+		heartbeats.registry.startEnrollment(holder)
 	}
 	if heartbeat.GetClose() {
-		heartbeats.registry.markReset(holder)
-		if session := heartbeats.table.GetSession(holder); session != nil {
-			heartbeats.grantor.closeSession(session)
-		}
+		heartbeats.endLeases(holder)
 	}
 	switch {
 	case holder.Mount == 0:
 	case heartbeat.GetClose():
-		heartbeats.registry.startRemoval(holder)
-		heartbeats.scheduler.Go(func() { heartbeats.registry.unregisterMount(holder, false) })
+		heartbeats.scheduler.Go(func() { heartbeats.removeClosedMount(holder) })
 	case heartbeats.registry.unrecoveredHolders[holder] != 0:
 		heartbeats.registry.sendReset(holder)
 	default:
 		heartbeats.registry.addIdleMount(holder)
 	}
 	heartbeats.answerHeartbeat(request)
+}
+
+// endLeases follows the Heartbeat.close of holder.
+func (heartbeats *heartbeatManager) endLeases(holder lease.Holder) {
+	heartbeats.registry.markReset(holder)
+	if session := heartbeats.table.GetSession(holder); session != nil {
+		heartbeats.grantor.closeSession(session)
+	}
+}
+
+// removeClosedMount first waits for an enrollment in progress, which opens a session.
+func (heartbeats *heartbeatManager) removeClosedMount(holder lease.Holder) {
+	heartbeats.registry.holderLocks.Lock(heartbeats.scheduler, holder)()
+	heartbeats.endLeases(holder)
+	heartbeats.registry.startRemoval(holder)
+	heartbeats.registry.unregisterMount(holder, false)
 }
 
 // answerHeartbeat needs the leader lease.

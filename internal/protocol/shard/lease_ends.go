@@ -36,20 +36,8 @@ type mountExit struct {
 
 // RecordResult must get the result of each applied command, with the time after its commit.
 func (ends *LeaseEnds) RecordResult(result *state.Result, now clock.Instant) {
-	ends.recordSummaries(result)
-	if change := result.HolderRegistryChange; change != nil && change.Mount == 0 {
-		if ends.peers[change.Site] = 0; change.RemainingLeaseNs != nil {
-			ends.peers[change.Site] = now.Add(time.Duration(change.GetRemainingLeaseNs()))
-		}
-	} else if change.GetHasExited() {
-		ends.exits = ends.exits[max(len(ends.exits)+1-maxRecentExitCount, 0):]
-		ends.exits = append(ends.exits, mountExit{change.Mount, now.Add(lease.Duration + lease.DriftMargin)})
-	}
-}
-
-func (ends *LeaseEnds) recordSummaries(result *state.Result) {
-	if change := result.HolderRegistryChange; change != nil && !change.HasExited {
-		delete(ends.summaries, change.Mount)
+	for _, change := range result.RegistryChanges {
+		ends.recordChange(change, now)
 	}
 	if command := result.LeaseSummaries; command != nil {
 		if command.EndsEarlier || ends.summaries == nil {
@@ -58,6 +46,20 @@ func (ends *LeaseEnds) recordSummaries(result *state.Result) {
 		for _, summary := range command.Summaries {
 			ends.summaries[summary.Mount] = summary.Hashes
 		}
+	}
+}
+
+func (ends *LeaseEnds) recordChange(change *pb.ChangeHolderRegistry, now clock.Instant) {
+	switch {
+	case change.Mount == 0:
+		if ends.peers[change.Site] = 0; change.RemainingLeaseNs != nil {
+			ends.peers[change.Site] = now.Add(time.Duration(change.GetRemainingLeaseNs()))
+		}
+	case change.HasExited:
+		ends.exits = ends.exits[max(len(ends.exits)+1-maxRecentExitCount, 0):]
+		ends.exits = append(ends.exits, mountExit{change.Mount, now.Add(lease.Duration + lease.DriftMargin)})
+	default:
+		delete(ends.summaries, change.Mount)
 	}
 }
 
@@ -108,8 +110,7 @@ func (registry *holderRegistry) startSuspension(holder lease.Holder) {
 		registry.renewalStates[holder.Site] = renewalSuspended
 		now := registry.env.Now()
 		remaining := max(registry.table.GetExpiry(holder), registry.unrecoveredHolders[holder], now).Sub(now)
-		change := &pb.ChangeHolderRegistry{Site: holder.Site, RemainingLeaseNs: new(int64(remaining))}
-		registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
+		registry.commitChange(&pb.ChangeHolderRegistry{Site: holder.Site, RemainingLeaseNs: new(int64(remaining))})
 	})
 }
 

@@ -70,7 +70,7 @@ func (proxy *siteCache) readLocally(request *pb.Message) *pb.Reply {
 // in flight, by its own read, or from a path pin.
 func (proxy *siteCache) serveProxyRead(request *pb.Message) *pb.Reply {
 	id, read := request.Fragment, request.GetRead()
-	proxy.registry.enrollReader(getHolder(request.From))
+	proxy.registry.enrollReader(request)
 	if read.LeasesName {
 		if !proxy.cache.IsMissing(id, read.Name, proxy.env.Now()) && proxy.subjectFetches[getFetchSubject(id, read)] == nil {
 			proxy.startFetch(id, read, 0, pb.Class_CLASS_PREFETCH)

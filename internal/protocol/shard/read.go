@@ -53,7 +53,7 @@ func newReadServer(
 
 func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
 	id, read, mount, holder := request.Fragment, request.GetRead(), getReader(request), getHolder(request.From)
-	server.registry.enrollReader(holder)
+	server.registry.enrollReader(request)
 	if read.NeedsLease {
 		defer server.writers.demandLease(id, read)()
 	}
@@ -210,7 +210,7 @@ func (server *readServer) serveLoad(request *pb.Message, load *pb.Load) *pb.Repl
 	if load.GetIsForSite() {
 		return reply
 	}
-	server.registry.enrollReader(holder)
+	server.registry.enrollReader(request)
 	server.waitForLeaderLease()
 	session := server.registry.getSession(holder)
 	if server.prefetch.addGrants(reply, session, load); holder.Mount != 0 {

@@ -67,19 +67,26 @@ func (registry *holderRegistry) askMounts(mounts []uint64, query *pb.FindReferen
 		slices.Sort(reply.Fragments)
 		reply.Fragments = slices.Compact(reply.Fragments)
 	}
-	for _, call := range pending {
-		if !registry.unregisterMount(getHolder(call), true) {
+	registry.scheduler.RunAll(len(pending), func(index int) {
+		if !registry.unregisterMount(getHolder(pending[index]), true) {
 			reply.Fragments = orphans // It renews its leases, so it is alive.
 		}
-	}
+	})
 	registry.waitForLeaderLease() // A later leader may have registered other mounts.
 	reply.Fragments = slices.Concat(reply.Fragments, registry.listHeldOrphans(reports))
 	return reply
 }
 
-// watchExpiredMount unregisters a mount whose session has expired, unless it is only idle.
+// watchExpiredMount unregisters a mount whose session has expired, unless it is only idle. The mounts of one batch share a task.
 func (registry *holderRegistry) watchExpiredMount(holder lease.Holder) {
-	registry.mountWatchLocks.TryGo(registry.scheduler, holder.Mount, func() { registry.askMounts([]uint64{holder.Mount}, nil) })
+	if registry.unwatchedMounts = append(registry.unwatchedMounts, holder.Mount); len(registry.unwatchedMounts) > 1 {
+		return
+	}
+	registry.scheduler.Go(func() {
+		mounts := registry.unwatchedMounts
+		registry.unwatchedMounts = nil
+		registry.askMounts(mounts, nil)
+	})
 }
 
 // watchInheritedMounts is watchExpiredMount for the mounts that an earlier leader may have been watching.
@@ -107,7 +114,7 @@ func (registry *holderRegistry) unregisterMount(holder lease.Holder, isSilent bo
 		if isSilent && !registry.view.HasExited(holder.Mount) && registry.view.HasOrphanHolds(holder.Mount) {
 			change.HoldsExpiryTimeNs = registry.env.GetWallTime() + int64(maxOrphanOutage)
 		}
-		registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
+		registry.commitChange(change)
 	}
 	return !registry.registered[holder]
 }

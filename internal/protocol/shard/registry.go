@@ -42,8 +42,10 @@ type holderRegistry struct {
 	areEarlierSummariesEnded bool
 	earlierSummariesEnded    task.Signal
 	// requests is that of the Leader.
-	requests        requestSet
-	mountWatchLocks task.MutexMap[uint64]
+	requests requestSet
+	batches  registryBatchQueue
+	// unwatchedMounts has the mounts that watchExpiredMount has not asked yet.
+	unwatchedMounts []uint64
 }
 
 func newHolderRegistry(term *termContext, table *lease.Table, peers *peerSet, rpc *rpcClient, requests requestSet) *holderRegistry {
@@ -124,12 +126,20 @@ func (registry *holderRegistry) markReset(holder lease.Holder) {
 
 func (registry *holderRegistry) proposeChange(holder lease.Holder, remove bool) {
 	change := &pb.ChangeHolderRegistry{Site: holder.Site, Mount: holder.Mount, Remove: remove, ChangesRegistration: holder.Mount != 0 && !remove}
-	registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
+	registry.commitChange(change)
 	registry.table.DropSummary(holder)
 }
 
 // enrollHolder adds holder to the registry, so that getSession succeeds. It also ends the summary of a mount, and resumes the renewals of a peer.
 func (registry *holderRegistry) enrollHolder(holder lease.Holder) {
+	if !registry.isEnrolled(holder) {
+		defer registry.expediteBatches()()
+		registry.enrollWithNextBatch(holder)
+	}
+}
+
+// enrollWithNextBatch is enrollHolder that may take up to registryBatchInterval longer.
+func (registry *holderRegistry) enrollWithNextBatch(holder lease.Holder) {
 	if holder.Mount != 0 && !registry.areEarlierSummariesEnded {
 		registry.waitUntilEarlierSummariesEnd()
 		registry.waitForLeaderLease()
@@ -148,13 +158,26 @@ func (registry *holderRegistry) enrollHolder(holder lease.Holder) {
 	}
 }
 
-// enrollReader is enrollHolder for a read, which must then wait for the leader lease. One batch of the
-// log can enroll hundreds of mounts.
-func (registry *holderRegistry) enrollReader(holder lease.Holder) {
-	if !registry.isEnrolled(holder) {
-		registry.enrollHolder(holder)
-		registry.scheduler.Yield()
+// startEnrollment enrolls the mount holder in the background, unless another task is changing its registration.
+func (registry *holderRegistry) startEnrollment(holder lease.Holder) {
+	if !registry.isEnrolled(holder) && !registry.isChanging(holder) {
+		registry.scheduler.Go(func() { registry.enrollWithNextBatch(holder) })
 	}
+}
+
+// enrollReader is enrollHolder for the sender of a read, which must then wait for the leader lease. One batch of the
+// log can enroll hundreds of mounts.
+func (registry *holderRegistry) enrollReader(request *pb.Message) {
+	holder := getHolder(request.From)
+	if registry.isEnrolled(holder) {
+		return
+	}
+	if request.Class >= pb.Class_CLASS_PREFETCH {
+		registry.enrollWithNextBatch(holder)
+	} else {
+		registry.enrollHolder(holder)
+	}
+	registry.scheduler.Yield()
 }
 
 func (registry *holderRegistry) startRemoval(holder lease.Holder) {
@@ -172,10 +195,11 @@ func (registry *holderRegistry) startRemoval(holder lease.Holder) {
 // serveExitReport records that the mount holder can never save its writes. Its read leases still have to expire, because
 // its kernel caches attributes until then.
 func (registry *holderRegistry) serveExitReport(holder lease.Holder) *pb.Reply {
+	defer registry.expediteBatches()()
 	defer registry.holderLocks.Lock(registry.scheduler, holder)()
 	if (registry.view.IsRegistered(holder.Mount) || registry.view.IsSilent(holder.Mount)) && !registry.view.HasExited(holder.Mount) {
 		change := &pb.ChangeHolderRegistry{Site: holder.Site, Mount: holder.Mount, Remove: !registry.registered[holder], HasExited: true}
-		registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
+		registry.commitChange(change)
 	}
 	return new(pb.Reply)
 }

@@ -36,8 +36,8 @@ type Result struct {
 	Unreferenced []*pb.ExtentClaim
 	// SlicePatches has the change of each file whose slices were in pages, if one patch describes it.
 	SlicePatches map[uint64]*pb.SlicePatch
-	// HolderRegistryChange is the command, if it was one.
-	HolderRegistryChange *pb.ChangeHolderRegistry
+	// RegistryChanges has the command if it was a ChangeHolderRegistry, or the changes of a RegistryBatch.
+	RegistryChanges []*pb.ChangeHolderRegistry
 	// LeaseSummaries is the command, if it was one.
 	LeaseSummaries *pb.SummarizeLeases
 	// DiscardedTrash has the entries and tombstones that a DiscardTrash has deleted or emptied.
@@ -112,16 +112,9 @@ func (program Program) Apply(site, shard uint32, store kv.Store, index uint64, e
 	case *pb.Command_UpdatePointers:
 		state.updatePointers(kind.UpdatePointers)
 	case *pb.Command_ChangeHolderRegistry:
-		change := kind.ChangeHolderRegistry
-		state.setFlag(makeKey(tableHolderRegistry, uint64(change.Site), change.Mount), !change.Remove)
-		result.HolderRegistryChange = change
-		if change.ChangesRegistration {
-			state.setFlag(makeKey(tableMount, change.Mount), !change.Remove)
-		}
-		if change.HasExited {
-			state.recordExit(change.Mount)
-		}
-		state.updateSilentMount(change)
+		result = state.changeRegistry(kind.ChangeHolderRegistry)
+	case *pb.Command_RegistryBatch:
+		result = state.changeRegistry(kind.RegistryBatch.Changes...)
 	case *pb.Command_ChangeOrphanHolds:
 		state.changeOrphanHolds(kind.ChangeOrphanHolds)
 	case *pb.Command_SummarizeLeases:
@@ -157,6 +150,20 @@ func (program Program) Apply(site, shard uint32, store kv.Store, index uint64, e
 	}
 	result.StartsTrash = state.startsTrash
 	return result
+}
+
+func (state *machine) changeRegistry(changes ...*pb.ChangeHolderRegistry) *Result {
+	for _, change := range changes {
+		state.setFlag(makeKey(tableHolderRegistry, uint64(change.Site), change.Mount), !change.Remove)
+		if change.ChangesRegistration {
+			state.setFlag(makeKey(tableMount, change.Mount), !change.Remove)
+		}
+		if change.HasExited {
+			state.recordExit(change.Mount)
+		}
+		state.updateSilentMount(change)
+	}
+	return &Result{RegistryChanges: changes}
 }
 
 // setFlag creates or deletes a row without a value.

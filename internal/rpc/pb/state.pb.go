@@ -60,6 +60,7 @@ type Command struct {
 	//	*Command_DiscardTrash
 	//	*Command_RecordPeerTrash
 	//	*Command_ChangeOrphanHolds
+	//	*Command_RegistryBatch
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -377,6 +378,15 @@ func (x *Command) GetChangeOrphanHolds() *ChangeOrphanHolds {
 	return nil
 }
 
+func (x *Command) GetRegistryBatch() *RegistryBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RegistryBatch); ok {
+			return x.RegistryBatch
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -498,6 +508,10 @@ type Command_ChangeOrphanHolds struct {
 	ChangeOrphanHolds *ChangeOrphanHolds `protobuf:"bytes,490,opt,name=change_orphan_holds,json=changeOrphanHolds,proto3,oneof"`
 }
 
+type Command_RegistryBatch struct {
+	RegistryBatch *RegistryBatch `protobuf:"bytes,510,opt,name=registry_batch,json=registryBatch,proto3,oneof"`
+}
+
 func (*Command_CreateRoot) isCommand_Kind() {}
 
 func (*Command_Execute) isCommand_Kind() {}
@@ -555,6 +569,8 @@ func (*Command_DiscardTrash) isCommand_Kind() {}
 func (*Command_RecordPeerTrash) isCommand_Kind() {}
 
 func (*Command_ChangeOrphanHolds) isCommand_Kind() {}
+
+func (*Command_RegistryBatch) isCommand_Kind() {}
 
 // DropLoanBackups deletes the rows that a lender has kept of each loan, unless it has lent the fragment again.
 type DropLoanBackups struct {
@@ -2068,6 +2084,51 @@ func (x *ChangeHolderRegistry) GetHoldsExpiryTimeNs() int64 {
 	return 0
 }
 
+// RegistryBatch has the effect of its changes in order. It is logged from format version 5.
+type RegistryBatch struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Changes       []*ChangeHolderRegistry `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistryBatch) Reset() {
+	*x = RegistryBatch{}
+	mi := &file_state_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistryBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistryBatch) ProtoMessage() {}
+
+func (x *RegistryBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistryBatch.ProtoReflect.Descriptor instead.
+func (*RegistryBatch) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RegistryBatch) GetChanges() []*ChangeHolderRegistry {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 // ChangeOrphanHolds is logged from format version 5.
 type ChangeOrphanHolds struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2082,7 +2143,7 @@ type ChangeOrphanHolds struct {
 
 func (x *ChangeOrphanHolds) Reset() {
 	*x = ChangeOrphanHolds{}
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2155,7 @@ func (x *ChangeOrphanHolds) String() string {
 func (*ChangeOrphanHolds) ProtoMessage() {}
 
 func (x *ChangeOrphanHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2168,7 @@ func (x *ChangeOrphanHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeOrphanHolds.ProtoReflect.Descriptor instead.
 func (*ChangeOrphanHolds) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{24}
+	return file_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeOrphanHolds) GetAdded() []*OrphanHold {
@@ -2143,7 +2204,7 @@ type SummarizeLeases struct {
 
 func (x *SummarizeLeases) Reset() {
 	*x = SummarizeLeases{}
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2216,7 @@ func (x *SummarizeLeases) String() string {
 func (*SummarizeLeases) ProtoMessage() {}
 
 func (x *SummarizeLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2229,7 @@ func (x *SummarizeLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizeLeases.ProtoReflect.Descriptor instead.
 func (*SummarizeLeases) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{25}
+	return file_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SummarizeLeases) GetEndsEarlier() bool {
@@ -2197,7 +2258,7 @@ type LeaseSummary struct {
 
 func (x *LeaseSummary) Reset() {
 	*x = LeaseSummary{}
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2270,7 @@ func (x *LeaseSummary) String() string {
 func (*LeaseSummary) ProtoMessage() {}
 
 func (x *LeaseSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2283,7 @@ func (x *LeaseSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseSummary.ProtoReflect.Descriptor instead.
 func (*LeaseSummary) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{26}
+	return file_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LeaseSummary) GetMount() uint64 {
@@ -2255,7 +2316,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2328,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2341,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{27}
+	return file_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Pin) GetInode() *Inode {
@@ -2309,7 +2370,7 @@ var File_state_proto protoreflect.FileDescriptor
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"\xbe\x0e\n" +
+	"seal.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"\xff\x0e\n" +
 	"\aCommand\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x121\n" +
 	"\x14writer_latest_format\x18\xc9\x01 \x01(\rR\x12writerLatestFormat\x125\n" +
@@ -2345,7 +2406,8 @@ const file_state_proto_rawDesc = "" +
 	"\rapply_changes\x18{ \x01(\v2\x14.roamfs.ApplyChangesH\x00R\fapplyChanges\x12<\n" +
 	"\rdiscard_trash\x18\xfa\x01 \x01(\v2\x14.roamfs.DiscardTrashH\x00R\fdiscardTrash\x12@\n" +
 	"\x11record_peer_trash\x18\xcc\x03 \x01(\v2\x11.roamfs.PeerTrashH\x00R\x0frecordPeerTrash\x12L\n" +
-	"\x13change_orphan_holds\x18\xea\x03 \x01(\v2\x19.roamfs.ChangeOrphanHoldsH\x00R\x11changeOrphanHoldsB\x06\n" +
+	"\x13change_orphan_holds\x18\xea\x03 \x01(\v2\x19.roamfs.ChangeOrphanHoldsH\x00R\x11changeOrphanHolds\x12?\n" +
+	"\x0eregistry_batch\x18\xfe\x03 \x01(\v2\x15.roamfs.RegistryBatchH\x00R\rregistryBatchB\x06\n" +
 	"\x04kind\"8\n" +
 	"\x0fDropLoanBackups\x12%\n" +
 	"\x05loans\x18\x01 \x03(\v2\x0f.roamfs.PointerR\x05loans\"V\n" +
@@ -2463,7 +2525,9 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"has_exited\x18\t \x01(\bR\thasExited\x120\n" +
 	"\x14holds_expiry_time_ns\x18\xea\x03 \x01(\x10R\x11holdsExpiryTimeNsB\x15\n" +
-	"\x13_remaining_lease_ns\"\x94\x01\n" +
+	"\x13_remaining_lease_ns\"G\n" +
+	"\rRegistryBatch\x126\n" +
+	"\achanges\x18\x01 \x03(\v2\x1c.roamfs.ChangeHolderRegistryR\achanges\"\x94\x01\n" +
 	"\x11ChangeOrphanHolds\x12(\n" +
 	"\x05added\x18\x01 \x03(\v2\x12.roamfs.OrphanHoldR\x05added\x12,\n" +
 	"\aremoved\x18\x02 \x03(\v2\x12.roamfs.OrphanHoldR\aremoved\x12'\n" +
@@ -2491,7 +2555,7 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_state_proto_goTypes = []any{
 	(*Command)(nil),              // 0: roamfs.Command
 	(*DropLoanBackups)(nil),      // 1: roamfs.DropLoanBackups
@@ -2517,107 +2581,110 @@ var file_state_proto_goTypes = []any{
 	(*TrimOutbox)(nil),           // 21: roamfs.TrimOutbox
 	(*UpdatePointers)(nil),       // 22: roamfs.UpdatePointers
 	(*ChangeHolderRegistry)(nil), // 23: roamfs.ChangeHolderRegistry
-	(*ChangeOrphanHolds)(nil),    // 24: roamfs.ChangeOrphanHolds
-	(*SummarizeLeases)(nil),      // 25: roamfs.SummarizeLeases
-	(*LeaseSummary)(nil),         // 26: roamfs.LeaseSummary
-	(*Pin)(nil),                  // 27: roamfs.Pin
-	(*Prepare)(nil),              // 28: roamfs.Prepare
-	(*Resolve)(nil),              // 29: roamfs.Resolve
-	(*TransactionID)(nil),        // 30: roamfs.TransactionID
-	(*Inode)(nil),                // 31: roamfs.Inode
-	(*RevokePin)(nil),            // 32: roamfs.RevokePin
-	(*StoredWorkingSet)(nil),     // 33: roamfs.StoredWorkingSet
-	(*Recover)(nil),              // 34: roamfs.Recover
-	(*EntryBatch)(nil),           // 35: roamfs.EntryBatch
-	(*EntryCopy)(nil),            // 36: roamfs.EntryCopy
-	(*DiscardTrash)(nil),         // 37: roamfs.DiscardTrash
-	(*PeerTrash)(nil),            // 38: roamfs.PeerTrash
-	(*Pointer)(nil),              // 39: roamfs.Pointer
-	(*MoveOrder)(nil),            // 40: roamfs.MoveOrder
-	(*Credentials)(nil),          // 41: roamfs.Credentials
-	(*BatchedChange)(nil),        // 42: roamfs.BatchedChange
-	(*Origin)(nil),               // 43: roamfs.Origin
-	(*FreezeTree)(nil),           // 44: roamfs.FreezeTree
-	(*Reference)(nil),            // 45: roamfs.Reference
-	(*Operation)(nil),            // 46: roamfs.Operation
-	(*Decision)(nil),             // 47: roamfs.Decision
-	(*Slice)(nil),                // 48: roamfs.Slice
-	(*Abandoned)(nil),            // 49: roamfs.Abandoned
-	(Code)(0),                    // 50: roamfs.Code
-	(*Extent)(nil),               // 51: roamfs.Extent
-	(*Speculation)(nil),          // 52: roamfs.Speculation
-	(*Entry)(nil),                // 53: roamfs.Entry
-	(*Deliver)(nil),              // 54: roamfs.Deliver
-	(*OrphanHold)(nil),           // 55: roamfs.OrphanHold
+	(*RegistryBatch)(nil),        // 24: roamfs.RegistryBatch
+	(*ChangeOrphanHolds)(nil),    // 25: roamfs.ChangeOrphanHolds
+	(*SummarizeLeases)(nil),      // 26: roamfs.SummarizeLeases
+	(*LeaseSummary)(nil),         // 27: roamfs.LeaseSummary
+	(*Pin)(nil),                  // 28: roamfs.Pin
+	(*Prepare)(nil),              // 29: roamfs.Prepare
+	(*Resolve)(nil),              // 30: roamfs.Resolve
+	(*TransactionID)(nil),        // 31: roamfs.TransactionID
+	(*Inode)(nil),                // 32: roamfs.Inode
+	(*RevokePin)(nil),            // 33: roamfs.RevokePin
+	(*StoredWorkingSet)(nil),     // 34: roamfs.StoredWorkingSet
+	(*Recover)(nil),              // 35: roamfs.Recover
+	(*EntryBatch)(nil),           // 36: roamfs.EntryBatch
+	(*EntryCopy)(nil),            // 37: roamfs.EntryCopy
+	(*DiscardTrash)(nil),         // 38: roamfs.DiscardTrash
+	(*PeerTrash)(nil),            // 39: roamfs.PeerTrash
+	(*Pointer)(nil),              // 40: roamfs.Pointer
+	(*MoveOrder)(nil),            // 41: roamfs.MoveOrder
+	(*Credentials)(nil),          // 42: roamfs.Credentials
+	(*BatchedChange)(nil),        // 43: roamfs.BatchedChange
+	(*Origin)(nil),               // 44: roamfs.Origin
+	(*FreezeTree)(nil),           // 45: roamfs.FreezeTree
+	(*Reference)(nil),            // 46: roamfs.Reference
+	(*Operation)(nil),            // 47: roamfs.Operation
+	(*Decision)(nil),             // 48: roamfs.Decision
+	(*Slice)(nil),                // 49: roamfs.Slice
+	(*Abandoned)(nil),            // 50: roamfs.Abandoned
+	(Code)(0),                    // 51: roamfs.Code
+	(*Extent)(nil),               // 52: roamfs.Extent
+	(*Speculation)(nil),          // 53: roamfs.Speculation
+	(*Entry)(nil),                // 54: roamfs.Entry
+	(*Deliver)(nil),              // 55: roamfs.Deliver
+	(*OrphanHold)(nil),           // 56: roamfs.OrphanHold
 }
 var file_state_proto_depIdxs = []int32{
 	10, // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
 	11, // 1: roamfs.Command.execute:type_name -> roamfs.Execute
-	28, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
-	29, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
-	30, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
+	29, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
+	30, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
+	31, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
 	17, // 5: roamfs.Command.release:type_name -> roamfs.Release
 	20, // 6: roamfs.Command.install:type_name -> roamfs.Install
 	21, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
 	22, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
 	23, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
-	25, // 10: roamfs.Command.summarize_leases:type_name -> roamfs.SummarizeLeases
-	31, // 11: roamfs.Command.store_pin:type_name -> roamfs.Inode
-	32, // 12: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
+	26, // 10: roamfs.Command.summarize_leases:type_name -> roamfs.SummarizeLeases
+	32, // 11: roamfs.Command.store_pin:type_name -> roamfs.Inode
+	33, // 12: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
 	8,  // 13: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
 	9,  // 14: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
-	33, // 15: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
+	34, // 15: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
 	4,  // 16: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
 	5,  // 17: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
 	6,  // 18: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
 	7,  // 19: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
-	34, // 20: roamfs.Command.recover:type_name -> roamfs.Recover
-	35, // 21: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
-	36, // 22: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
+	35, // 20: roamfs.Command.recover:type_name -> roamfs.Recover
+	36, // 21: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
+	37, // 22: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
 	1,  // 23: roamfs.Command.drop_loan_backups:type_name -> roamfs.DropLoanBackups
 	2,  // 24: roamfs.Command.set_move_orders:type_name -> roamfs.SetMoveOrders
 	3,  // 25: roamfs.Command.apply_changes:type_name -> roamfs.ApplyChanges
-	37, // 26: roamfs.Command.discard_trash:type_name -> roamfs.DiscardTrash
-	38, // 27: roamfs.Command.record_peer_trash:type_name -> roamfs.PeerTrash
-	24, // 28: roamfs.Command.change_orphan_holds:type_name -> roamfs.ChangeOrphanHolds
-	39, // 29: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
-	40, // 30: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
-	41, // 31: roamfs.ApplyChanges.credentials:type_name -> roamfs.Credentials
-	42, // 32: roamfs.ApplyChanges.changes:type_name -> roamfs.BatchedChange
-	43, // 33: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	31, // 34: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	44, // 35: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	41, // 36: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	45, // 37: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	45, // 38: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	45, // 39: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	43, // 40: roamfs.Execute.origin:type_name -> roamfs.Origin
-	46, // 41: roamfs.Execute.operations:type_name -> roamfs.Operation
-	47, // 42: roamfs.Execute.decision:type_name -> roamfs.Decision
-	16, // 43: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	48, // 44: roamfs.SlicePage.slices:type_name -> roamfs.Slice
-	28, // 45: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	13, // 46: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	16, // 47: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	49, // 48: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	50, // 49: roamfs.Outcome.code:type_name -> roamfs.Code
-	18, // 50: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	51, // 51: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	19, // 52: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
-	52, // 53: roamfs.ReleaseCandidate.speculation:type_name -> roamfs.Speculation
-	53, // 54: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
-	54, // 55: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	39, // 56: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	55, // 57: roamfs.ChangeOrphanHolds.added:type_name -> roamfs.OrphanHold
-	55, // 58: roamfs.ChangeOrphanHolds.removed:type_name -> roamfs.OrphanHold
-	26, // 59: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
-	31, // 60: roamfs.Pin.inode:type_name -> roamfs.Inode
-	31, // 61: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	38, // 26: roamfs.Command.discard_trash:type_name -> roamfs.DiscardTrash
+	39, // 27: roamfs.Command.record_peer_trash:type_name -> roamfs.PeerTrash
+	25, // 28: roamfs.Command.change_orphan_holds:type_name -> roamfs.ChangeOrphanHolds
+	24, // 29: roamfs.Command.registry_batch:type_name -> roamfs.RegistryBatch
+	40, // 30: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
+	41, // 31: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
+	42, // 32: roamfs.ApplyChanges.credentials:type_name -> roamfs.Credentials
+	43, // 33: roamfs.ApplyChanges.changes:type_name -> roamfs.BatchedChange
+	44, // 34: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	32, // 35: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	45, // 36: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	42, // 37: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	46, // 38: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	46, // 39: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	46, // 40: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	44, // 41: roamfs.Execute.origin:type_name -> roamfs.Origin
+	47, // 42: roamfs.Execute.operations:type_name -> roamfs.Operation
+	48, // 43: roamfs.Execute.decision:type_name -> roamfs.Decision
+	16, // 44: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	49, // 45: roamfs.SlicePage.slices:type_name -> roamfs.Slice
+	29, // 46: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	13, // 47: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	16, // 48: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	50, // 49: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	51, // 50: roamfs.Outcome.code:type_name -> roamfs.Code
+	18, // 51: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	52, // 52: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	19, // 53: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
+	53, // 54: roamfs.ReleaseCandidate.speculation:type_name -> roamfs.Speculation
+	54, // 55: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
+	55, // 56: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	40, // 57: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	23, // 58: roamfs.RegistryBatch.changes:type_name -> roamfs.ChangeHolderRegistry
+	56, // 59: roamfs.ChangeOrphanHolds.added:type_name -> roamfs.OrphanHold
+	56, // 60: roamfs.ChangeOrphanHolds.removed:type_name -> roamfs.OrphanHold
+	27, // 61: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
+	32, // 62: roamfs.Pin.inode:type_name -> roamfs.Inode
+	32, // 63: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2662,6 +2729,7 @@ func file_state_proto_init() {
 		(*Command_DiscardTrash)(nil),
 		(*Command_RecordPeerTrash)(nil),
 		(*Command_ChangeOrphanHolds)(nil),
+		(*Command_RegistryBatch)(nil),
 	}
 	file_state_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
@@ -2670,7 +2738,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
