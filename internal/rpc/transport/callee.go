@@ -34,7 +34,7 @@ func (conn *Conn) receiveRequest(stream io.Reader, head header) error {
 	handler, refusal := conn.findCallHandler(head.service)
 	if refusal != nil {
 		err := conn.skipPayload(stream, head.length)
-		conn.sendResponse(head, Payload{}, refusal)
+		conn.sendResponse(head, Payload{}, refusal, false)
 		return err
 	}
 	request, releaseRequest, err := conn.readRequest(stream, head.length)
@@ -46,12 +46,22 @@ func (conn *Conn) receiveRequest(stream io.Reader, head header) error {
 	conn.callee.cancels[head.callID] = cancel
 	conn.callee.mutex.Unlock()
 	conn.endpoint.goroutines.Go(func() {
-		response, err := handler(ctx, conn, request)
-		conn.sendResponse(head, response, err)
+		conn.serveCall(ctx, head, handler, request)
 		conn.callee.cancelCall(head.callID)
 		releaseRequest()
 	})
 	return nil
+}
+
+func (conn *Conn) serveCall(ctx context.Context, head header, handler CallHandler, request []byte) {
+	if conn.account == nil {
+		response, err := handler(ctx, conn, request)
+		conn.sendResponse(head, response, err, false)
+		return
+	}
+	call := &reservation{Context: ctx, conn: conn, callID: head.callID}
+	response, err := handler(call, conn, request)
+	conn.sendResponse(head, call.finishHandler(response), err, call.class == budgetBackground)
 }
 
 func (conn *Conn) findCallHandler(service Service) (CallHandler, error) {
@@ -62,8 +72,8 @@ func (conn *Conn) findCallHandler(service Service) (CallHandler, error) {
 	return entry.handler, conn.checkRole(service, entry.allowedRoles)
 }
 
-func (conn *Conn) sendResponse(request header, response Payload, err error) {
-	next := frame{header: request, Payload: response, callWeight: getCallWeight(request.length)}
+func (conn *Conn) sendResponse(request header, response Payload, err error, isBackground bool) {
+	next := frame{header: request, Payload: response, callWeight: getCallWeight(request.length), isBackground: isBackground}
 	next.kind, next.length = kindResponse, response.GetLength()
 	if err == nil && next.length > MaxPayloadLength {
 		err = newLengthError(next.length)

@@ -41,6 +41,8 @@ type Conn struct {
 	caller   caller
 	callee   callee
 	liveness liveness
+	// account is nil unless the peer is a mount.
+	account *budgetAccount
 }
 
 // GetPeerIdentity returns the verified identity of the other end.

@@ -6,9 +6,10 @@
 //
 // Invariants:
 //   - Send never blocks. A message is delivered at most once, in order within its connection
-//     unless it is deferred.
+//     unless it is deferred or in the background.
 //   - Every queue is bounded: messages are dropped at the bound, and calls wait.
 //   - The bytes in flight to all mounts together are bounded. Long frames wait for that, and keep their connections alive.
+//     So is the memory of the responses to them. All other frames pass those in the background.
 //   - A connection whose traffic stays unanswered for about 1.2 s plus two round trips is closed. A
 //     starved process waits longer. An idle connection exchanges a ping every 10 s.
 //   - A handler runs only for a peer whose certificate has one of the handler's roles.
@@ -71,6 +72,7 @@ type Endpoint struct {
 	refusalLog      rate.Sometimes
 	deferrals       deferralTimer
 	sendGate        *sendGate
+	responseBudget  *responseBudget
 	// starvationAllowance is the time.Duration that GetStarvationAllowance returns.
 	starvationAllowance atomic.Int64
 	latestFormat        format.Version
@@ -91,12 +93,13 @@ type Endpoint struct {
 // closes a connection within 100 ms after credentials start to refuse its certificate.
 func NewEndpoint(credentials *pki.Credentials, logger *slog.Logger) *Endpoint {
 	endpoint := &Endpoint{
-		credentials:  credentials,
-		logger:       logger,
-		latestFormat: format.Latest,
-		handshakes:   newHandshakeQueue(),
-		refusalLog:   rate.Sometimes{Interval: time.Second},
-		conns:        map[*Conn]struct{}{},
+		credentials:    credentials,
+		logger:         logger,
+		latestFormat:   format.Latest,
+		handshakes:     newHandshakeQueue(),
+		refusalLog:     rate.Sometimes{Interval: time.Second},
+		conns:          map[*Conn]struct{}{},
+		responseBudget: newResponseBudget(),
 	}
 	endpoint.requestBudget.bytes, endpoint.shortRequestBudget.bytes = semaphore.NewWeighted(clientRequestBudget), semaphore.NewWeighted(shortRequestBudget)
 	endpoint.ctx, endpoint.cancel = context.WithCancel(context.Background())
@@ -255,6 +258,10 @@ func (endpoint *Endpoint) monitorConnections() {
 		endpoint.mutex.Unlock()
 		for _, conn := range conns {
 			conn.checkLiveness(conns)
+			if conn.account != nil {
+				conn.writer.flushNotices()
+				conn.exemptReservations()
+			}
 		}
 		clear(conns)
 		if tickCount%reloadTicks == 0 {

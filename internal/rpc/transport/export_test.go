@@ -5,7 +5,11 @@ import "github.com/guhl-pictures/roamfs/internal/base/format"
 // SetLatestFormat makes endpoint that of a later program. It must have no connection or listener yet.
 func (endpoint *Endpoint) SetLatestFormat(version format.Version) { endpoint.latestFormat = version }
 
-const MaxHandshakeDelay = maxHandshakeDelay
+const (
+	MaxHandshakeDelay      = maxHandshakeDelay
+	ClassBudgetBytes       = classBudgetBytes
+	BackgroundSlotsPerCore = backgroundSlotsPerCore
+)
 
 // TakeHandshakeSlots returns how many were free, and never releases them.
 func (endpoint *Endpoint) TakeHandshakeSlots() (slotCount int) {

@@ -65,6 +65,9 @@ type frame struct {
 	callWeight int64
 	// isDeferred marks a periodic message, which never waits for the sendGate.
 	isDeferred bool
+	// isBackground marks a frame that all others pass. tag is that of SendBackground.
+	isBackground bool
+	tag          uint32
 }
 
 // getQueuedBytes returns what next counts towards maxQueuedBytes.

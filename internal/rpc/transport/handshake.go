@@ -69,7 +69,7 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	conn.callee.cancels = map[uint32]context.CancelFunc{}
 	conn.liveness.timeoutTicks = silenceTicks + int(2*roundTripTime/tickInterval)
 	if conn.identity.Role == pki.RoleMount {
-		conn.liveness.timeoutTicks, conn.writer.backlog.gate = mountSilenceTicks, endpoint.sendGate
+		conn.liveness.timeoutTicks, conn.writer.backlog.gate, conn.account = mountSilenceTicks, endpoint.sendGate, newBudgetAccount()
 	}
 	if conn.liveness.ackDelayTicks = ackDelayTicks; endpoint.GetIdentity().Role == pki.RoleMount {
 		conn.liveness.ackDelayTicks = mountAckDelayTicks

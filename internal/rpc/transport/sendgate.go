@@ -37,6 +37,8 @@ const (
 	maxPollDelay     = 8 * time.Millisecond
 	// messageWeight is the share of a connection that sends metadata, relative to one that sends file data. A mount needs that first.
 	messageWeight = 8
+	// foregroundWeight is the share of frames that an application waits for, relative to those in the background.
+	foregroundWeight = 32
 )
 
 // gatedSender is the sending half of a connection.
@@ -103,7 +105,7 @@ func (gate *sendGate) getChargeLocked(current *flow) int64 {
 }
 
 // requestAdmission reports whether sender may send length bytes now, after the streamOffset that it has written.
-// Otherwise it gets one call of acceptAdmission, and must not ask again before that. weight is its share among the waiters.
+// Otherwise it gets one call of acceptAdmission, and asks once per queue. weight is its share among the waiters.
 func (gate *sendGate) requestAdmission(sender gatedSender, streamOffset int64, length, weight int) (isAdmitted bool) {
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()

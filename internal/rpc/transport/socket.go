@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -28,6 +29,8 @@ type socket struct {
 	// isTurnToWrite is set by every read and cleared by the next frame, which is probably an answer
 	// that somebody waits for and not part of a burst.
 	isTurnToWrite atomic.Bool
+	// isBlocked is true while a write waits for space in the kernel's buffer.
+	isBlocked atomic.Bool
 
 	// These belong to the reader goroutine.
 	isReadingBulk bool
@@ -113,31 +116,35 @@ func (s *socket) flushOutput() error {
 	if len(output) == 0 {
 		return nil
 	}
-	_, err := s.Conn.Write(output)
-	PutBuffer(output)
+	defer PutBuffer(output)
+	length, err := s.tryWrite(output)
+	if err == nil && length < len(output) {
+		s.isBlocked.Store(true)
+		_, err = s.Conn.Write(output[length:])
+		s.isBlocked.Store(false)
+	}
 	return err
+}
+
+// tryWrite returns the length of the prefix of data that the kernel accepts at once.
+func (s *socket) tryWrite(data []byte) (length int, err error) {
+	var errno syscall.Errno
+	if err := s.raw.Write(func(descriptor uintptr) bool {
+		length, errno = transferRaw(syscall.SYS_WRITE, descriptor, data)
+		return true
+	}); err != nil || errno == 0 || errno == syscall.EAGAIN {
+		return length, err
+	}
+	return 0, os.NewSyscallError("write", errno)
 }
 
 // tryFlush writes what the kernel accepts at once and reports whether that was everything.
 func (s *socket) tryFlush() (bool, error) {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
-	var length int
-	var errno syscall.Errno
-	if err := s.raw.Write(func(descriptor uintptr) bool {
-		length, errno = transferRaw(syscall.SYS_WRITE, descriptor, s.output)
-		return true
-	}); err != nil {
-		return false, err
-	}
-	switch {
-	case errno == syscall.EAGAIN:
-		return false, nil
-	case errno != 0:
-		return false, errno
-	case length < len(s.output):
+	if length, err := s.tryWrite(s.output); err != nil || length < len(s.output) {
 		s.output = s.output[:copy(s.output, s.output[length:])]
-		return false, nil
+		return false, err
 	}
 	PutBuffer(s.output)
 	s.output = nil

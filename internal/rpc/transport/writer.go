@@ -48,7 +48,7 @@ type writer struct {
 // enqueueFrame never blocks. It takes ownership of the payload, also when it returns false.
 func (w *writer) enqueueFrame(next frame) bool {
 	w.mutex.Lock()
-	if w.isClosed || (next.kind == kindMessage && w.queuedBytes+w.backlog.messageBytes >= maxQueuedBytes) {
+	if w.isClosed || (next.kind == kindMessage && w.queuedBytes+w.backlog.getQueue(&next).messageBytes >= maxQueuedBytes) {
 		w.mutex.Unlock()
 		next.Discard()
 		return false
@@ -93,7 +93,7 @@ func (w *writer) writeDirectly(batch []frame) {
 	}
 	w.mutex.Lock()
 	w.lastWriteTime = time.Now()
-	needsWriter := !isFlushed || len(w.queue) > 0
+	needsWriter := !isFlushed || len(w.queue) > 0 || w.backlog.background.isReady()
 	w.isRoleTaken = needsWriter
 	w.mutex.Unlock()
 	if needsWriter {
@@ -148,8 +148,10 @@ func (w *writer) drainQueue() {
 func (w *writer) discardQueue() {
 	w.mutex.Lock()
 	queue := w.queue
-	for len(w.backlog.frames) > 0 {
-		queue = append(queue, w.backlog.takeFrame(0))
+	for _, waiting := range w.backlog.listQueues() {
+		for len(waiting.frames) > 0 {
+			queue = append(queue, w.backlog.takeFrame(waiting, 0))
+		}
 	}
 	w.queue, w.isClosed = nil, true
 	w.mutex.Unlock()

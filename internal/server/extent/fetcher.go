@@ -112,6 +112,7 @@ func (fetcher *fetcher) readBlocks(ctx context.Context, read *pb.ExtentRead, run
 	if fetcher.readCache(read.Extent, run) {
 		return nil
 	}
+	transport.SuspendReservation(ctx)
 	return fetcher.runWithBudget(ctx, read.Extent, run.GetRange(), read.Class, func() error {
 		return fetcher.fillRun(ctx, read, run, true, wanBytes)
 	})

@@ -104,6 +104,12 @@ func (service *Service) handleRead(ctx context.Context, read *pb.ExtentRead) (ex
 	if node := service.selectRedirect(read); node != 0 {
 		return extentrpc.Response{ExtentResponse: &pb.ExtentResponse{RedirectNode: node}}, nil
 	}
+	if err := extentrpc.ValidateRead(read, extentrpc.MaxReadBlockCount); err != nil {
+		return extentrpc.Response{}, err
+	}
+	if err := transport.ReserveResponse(ctx, int(extentrpc.GetBlocks(read).GetLength(read.Extent.Length)), extentrpc.IsBackground(read.Class)); err != nil {
+		return extentrpc.Response{}, err
+	}
 	if read.GetIsRedirected() && !read.IsHedge && read.Excerpt == nil {
 		return service.readRedirected(ctx, read)
 	}

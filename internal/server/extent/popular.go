@@ -12,6 +12,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
@@ -155,6 +156,7 @@ func (service *Service) readRedirected(ctx context.Context, read *pb.ExtentRead)
 
 // fetchPopular brings the blocks of read into memory, once for all concurrent calls.
 func (service *Service) fetchPopular(ctx context.Context, read *pb.ExtentRead) (block.Run, error) {
+	transport.SuspendReservation(ctx)
 	extent, blocks, class := read.Extent.CloneVT(), extentrpc.GetBlocks(read), read.Class
 	results := service.popular.fetches.DoChan(fmt.Sprint(block.GetID(extent), extent.Length, extent.Site, blocks, class), func() (any, error) {
 		fetched := block.NewEmptyRun(blocks, make([]byte, blocks.GetLength(extent.Length)))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
@@ -92,7 +93,12 @@ func (table *sharedReads) shareRead(ctx context.Context, read *pb.ExtentRead, re
 		}
 		select {
 		case <-shared.done:
-		case <-ctx.Done():
+		default:
+			transport.SuspendReservation(ctx) // The first request may be waiting for the WAN.
+			select {
+			case <-shared.done:
+			case <-ctx.Done():
+			}
 		}
 		if err := ctx.Err(); err != nil {
 			release()

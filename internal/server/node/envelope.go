@@ -16,7 +16,9 @@ import (
 
 // The numbers of the fields of pb.Message that routing needs.
 const (
+	sourceField      = 1
 	destinationField = 2
+	classField       = 5
 	isPeriodicField  = 15
 	replyField       = 16
 )
@@ -39,14 +41,23 @@ type envelope struct {
 	to      destination
 	payload []byte
 	// hopCount is the number of times that the message has crossed the site's LAN.
-	hopCount   int
-	isPeriodic bool
+	hopCount    int
+	isPeriodic  bool
+	sourceShard uint32
+	class       pb.Class
 	// isPooled states that payload is from transport.GetBuffer, and that nothing else references it.
 	isPooled bool
 }
 
 func newEnvelope(message *pb.Message, hopCount int) envelope {
-	return envelope{to: convertAddress(message.To), payload: state.Encode(message), hopCount: hopCount, isPeriodic: message.IsPeriodic}
+	return wrapPayload(message, state.Encode(message), hopCount)
+}
+
+func wrapPayload(message *pb.Message, payload []byte, hopCount int) envelope {
+	return envelope{
+		to: convertAddress(message.To), payload: payload, hopCount: hopCount, isPeriodic: message.IsPeriodic,
+		sourceShard: message.From.GetShard(), class: message.Class,
+	}
 }
 
 // newPooledEnvelope is newEnvelope for a message that is sent once, to a mount. The replies that carry small files to
@@ -56,14 +67,29 @@ func newPooledEnvelope(message *pb.Message) envelope {
 	if _, err := message.MarshalToSizedBufferVT(payload); err != nil {
 		panic(fmt.Errorf("encode %T: %w", message, err))
 	}
-	return envelope{to: convertAddress(message.To), payload: payload, isPeriodic: message.IsPeriodic, isPooled: true}
+	pooled := wrapPayload(message, payload, 0)
+	pooled.isPooled = true
+	return pooled
 }
 
-func (message envelope) getPayload() transport.Payload {
+// isPeriodicSuffix sets pb.Message.is_periodic in the encoded message that it is appended to.
+var isPeriodicSuffix = protowire.AppendVarint(protowire.AppendTag(nil, isPeriodicField, protowire.VarintType), 1)
+
+// sendToMount lets all other messages pass the replies to prefetches. A mount repeats its requests to a shard when a later one
+// is answered first, unless that answer is periodic. One that passes a reply of its shard is therefore marked so.
+func (message envelope) sendToMount(conn *transport.Conn) bool {
+	payload := transport.NewPayload(message.payload)
 	if message.isPooled {
-		return transport.NewPooledPayload(message.payload)
+		payload = transport.NewPooledPayload(message.payload)
 	}
-	return transport.NewPayload(message.payload)
+	switch {
+	case message.isPeriodic:
+	case message.class > pb.Class_CLASS_DEMAND:
+		return conn.SendBackground(transport.ServiceShard, payload, message.sourceShard)
+	case conn.HasBackgroundMessage(message.sourceShard):
+		payload.Parts = append(payload.Parts, isPeriodicSuffix)
+	}
+	return conn.SendDeferred(transport.ServiceShard, payload, message.getMaxDelay())
 }
 
 // getMaxDelay returns how long the next hop may wait for other messages.
@@ -76,27 +102,23 @@ func (message envelope) getMaxDelay() time.Duration {
 
 // parseEnvelope reads only what routing needs, so that a node forwards a message without decoding it.
 func parseEnvelope(payload []byte, hopCount int) (envelope, error) {
-	var address *pb.Address
-	isPeriodic := false
+	var header pb.Message
 	for rest := payload; len(rest) > 0; {
-		number, wireType, fieldLength := protowire.ConsumeField(rest)
+		number, _, fieldLength := protowire.ConsumeField(rest)
 		if fieldLength < 0 {
 			return envelope{}, fmt.Errorf("decode message: %w", protowire.ParseError(fieldLength))
 		}
-		if number == destinationField && wireType == protowire.BytesType && address == nil {
-			_, _, tagLength := protowire.ConsumeTag(rest)
-			encoded, _ := protowire.ConsumeBytes(rest[tagLength:])
-			address = new(pb.Address)
-			if err := address.UnmarshalVT(encoded); err != nil {
-				return envelope{}, fmt.Errorf("decode destination: %w", err)
+		if number == sourceField || number == destinationField || number == classField || number == isPeriodicField {
+			if err := header.UnmarshalVT(rest[:fieldLength]); err != nil {
+				return envelope{}, fmt.Errorf("decode field %d of a message: %w", number, err)
 			}
 		}
-		isPeriodic, rest = isPeriodic || number == isPeriodicField, rest[fieldLength:]
+		rest = rest[fieldLength:]
 	}
-	if address == nil {
+	if header.To == nil {
 		return envelope{}, errors.New("message has no destination")
 	}
-	return envelope{to: convertAddress(address), payload: payload, hopCount: hopCount, isPeriodic: isPeriodic}, nil
+	return wrapPayload(&header, payload, hopCount), nil
 }
 
 // decodeMessage returns a message that aliases payload, unless it is a reply. The site's cache keeps parts

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/netyield"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -98,6 +99,8 @@ type mailbox struct {
 	// These belong to the consumer: when it last let other goroutines run, and the time slice of its round.
 	lastYield time.Time
 	timeSlice time.Duration
+	// hasPrefetched states that it has dispatched a message for which no application waits since lastYield.
+	hasPrefetched bool
 
 	mutex sync.Mutex
 	// functions are never dropped. Their producers bound them: Raft by its flow control, and the
@@ -125,12 +128,17 @@ func (box *mailbox) addMessage(message *pb.Message, byteCount int) admission {
 	return result
 }
 
-// yieldProcessor lets other goroutines run once per yieldInterval.
+// yieldProcessor lets other goroutines run once per yieldInterval. After a prefetch, those include the readers of all sockets.
 func (box *mailbox) yieldProcessor() {
-	if time.Since(box.lastYield) >= yieldInterval {
-		runtime.Gosched()
-		box.lastYield = time.Now()
+	if time.Since(box.lastYield) < yieldInterval {
+		return
 	}
+	if box.hasPrefetched {
+		netyield.YieldToNetwork()
+	} else {
+		runtime.Gosched()
+	}
+	box.lastYield, box.hasPrefetched = time.Now(), false
 }
 
 // runFunctions runs the functions that are queued now.
@@ -164,7 +172,9 @@ func (box *mailbox) runRound(isPaused func(priority) bool, dispatch func(*pb.Mes
 			sliceEnd += maxHeartbeatTime
 		}
 		for ; count < limit && (count == 0 || time.Since(roundStart) < sliceEnd); count++ {
-			dispatch(box.takeMessage(queued))
+			message := box.takeMessage(queued)
+			box.hasPrefetched = box.hasPrefetched || message.Class == pb.Class_CLASS_PREFETCH || queued == priorityPrefetch
+			dispatch(message)
 			box.yieldProcessor()
 		}
 		if queued <= priorityRenewal {

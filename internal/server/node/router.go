@@ -158,7 +158,7 @@ func (router *router) routeEnvelope(message envelope) {
 	case to.mount != 0 && to.mount <= lease.MaxMountID:
 		router.mountBytes.Add(int64(len(message.payload)))
 		conn := router.mounts.getConn(mountRoute{to.mount, message.isPeriodic})
-		if conn == nil || !conn.SendDeferred(transport.ServiceShard, message.getPayload(), message.getMaxDelay()) {
+		if conn == nil || !message.sendToMount(conn) {
 			router.node.metrics.undeliverableMessages.Inc()
 		}
 	case to.node == router.node.number:
