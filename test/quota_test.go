@@ -120,11 +120,13 @@ func TestQuotaHoldsAtAllSitesAndLosesNothingSaved(t *testing.T) {
 }
 
 // startFullQuota returns a directory that stays above its quota whatever becomes of its file "scene". "inner" has a quota that it does not reach.
-func startFullQuota(t *testing.T, sceneSize int) (show string) {
+// Each of files is NAME:DATA_BYTES, with an optional :SIZE.
+func startFullQuota(t *testing.T, sceneSize int, files ...string) (show string) {
 	cluster := startClusterForUsers(t, buildTrashTopology(1))
 	show = cluster.GetPath("vancouver-1", "show")
 	requireScript(t, cluster.GetPath("vancouver-1"), fmt.Sprintf(`mkdir -p show/inner outside/tree; touch outside/file outside/tree/file; cd show; head -c %d /dev/zero >scene
-		truncate -s 8M ballast; "$0" quota set . --bytes 4MiB; "$0" quota set inner --bytes 1GiB`, sceneSize))
+		for file in %s; do echo $file | (IFS=: read name length size; head -c $length /dev/urandom >$name; truncate -s ${size:-$length} $name); done
+		truncate -s 8M ballast; "$0" quota set . --bytes 4MiB; "$0" quota set inner --bytes 1GiB`, sceneSize, strings.Join(files, " ")))
 	for _, directory := range []string{show, show + "/inner"} {
 		waitForResult(t, "a create fails", syscall.EDQUOT, func(attempt int) error { return os.Mkdir(fmt.Sprint(directory, "/", attempt), 0o755) })
 	}
@@ -147,13 +149,15 @@ func TestTruncatedFileRegainsItsSizeAtAQuota(t *testing.T) {
 		harness.RequireNoError(t, errors.Join(os.Truncate(scene, 10), os.Truncate(scene, 0), os.WriteFile(scene, []byte(strings.Repeat("b", size)), 0o644)))
 		expectContent("an overwrite that follows two truncations", strings.Repeat("b", size))
 
-		expectErrno(t, "a larger overwrite", os.WriteFile(scene, []byte(strings.Repeat("c", size+1)), 0o644), syscall.EDQUOT)
-		expectContent("a larger overwrite", strings.Repeat("c", size))
+		harness.RequireNoError(t, os.Truncate(scene, 0))
+		expectErrno(t, "larger content", os.WriteFile(scene, []byte(strings.Repeat("c", size+1)), 0o644), syscall.EDQUOT)
+		expectContent("larger content that follows a saved truncation", strings.Repeat("c", size))
 
 		_ = openTestFile(t, scene, os.O_RDONLY).Sync() // It reports that loss.
 
 		for _, length := range []int{size + 1, 3 << 20} {
-			synchronous := openTestFile(t, scene, os.O_WRONLY|os.O_TRUNC|os.O_SYNC)
+			harness.RequireNoError(t, os.Truncate(scene, 0))
+			synchronous := openTestFile(t, scene, os.O_WRONLY|os.O_SYNC)
 			count, err := synchronous.WriteString(strings.Repeat("c", length))
 			if harness.RequireNoError(t, synchronous.Close()); count != size || !errors.Is(err, syscall.EDQUOT) {
 				t.Fatalf("a synchronous overwrite wrote %d of %d bytes and gave %v, expected %d and EDQUOT", count, length, err, size)
@@ -169,6 +173,37 @@ func TestTruncatedFileRegainsItsSizeAtAQuota(t *testing.T) {
 		harness.RequireNoError(t, errors.Join(err, file.Truncate(int64(size)), file.Sync(), file.Close()))
 		expectContent("a truncation of refused growth", strings.Repeat("c", size-2)+"ee")
 	}
+}
+
+func TestRefusedOverwriteKeepsTheOldContent(t *testing.T) {
+	show := startFullQuota(t, 0, "small:1000", "large:300000")
+	requireScript(t, show, `head -c 400000 /dev/urandom >../outside/new; truncate -s 400000 ../outside/hole`)
+	for _, name := range []string{"small", "large"} {
+		requireScript(t, show, `cp `+name+` ../outside/old`)
+		for _, overwrite := range []string{
+			`cp ../outside/new $file`, `cp ../outside/hole $file`, `cp -p --reflink=never ../outside/new $file`, `cat ../outside/new >$file`,
+			`dd if=../outside/new of=$file bs=4k`, `dd if=../outside/new of=$file bs=1M oflag=sync`, `dd if=/dev/zero of=$file bs=3M count=1 oflag=direct,sync`,
+			`dd if=../outside/new of=$file conv=fsync`,
+		} {
+			expectScriptFailure(t, show, 0, "file="+name+"; "+overwrite, "uota exceeded")
+			requireScript(t, show, `cmp `+name+` ../outside/old # After `+overwrite)
+		}
+		file := openTestFile(t, show+"/"+name, os.O_RDWR) // Samba truncates by descriptor.
+		harness.RequireNoError(t, file.Truncate(0))
+		expectErrno(t, "a larger size", file.Truncate(400_000), syscall.EDQUOT)
+		expectErrno(t, "the close after it", file.Close(), syscall.EDQUOT)
+		requireScript(t, show, `cmp `+name+` ../outside/old`)
+
+		requireScript(t, show, `file=`+name+`; head -c 900 ../outside/new >$file; head -c 900 ../outside/new | cmp - $file; cp ../outside/old $file; cmp $file ../outside/old; : >$file`)
+		waitForUsage(t, show+"/"+name, 1, 0, map[string]uint64{})
+	}
+}
+
+func TestTruncatedHolesComeBackOnlyAsHoles(t *testing.T) {
+	show := startFullQuota(t, 0, "sparse:200000:1T")
+	requireScript(t, show, `truncate -s 0 sparse`)
+	expectScriptFailure(t, show, 0, `head -c 200001 /dev/zero >>sparse`, "uota exceeded")
+	requireScript(t, show, `test $(stat -c %s sparse) = 200000; truncate -s 0 sparse; dd if=/dev/zero of=sparse bs=200000 count=1 seek=1000; truncate -s 1T sparse`)
 }
 
 func TestQuotaRefusesEachAdditionAndNoRenameInsideItsTree(t *testing.T) {

@@ -9,6 +9,6 @@ before it discards a refused buffer, it commits the prefix that fits; and a trun
 
 **Options.** A permitted size in the write lease ends when an idle lease is released after 5 s. Admitting all of a lease that has truncated would let any user exceed the quota without a bound.
 
-**Cost.** Up to 10 bytes in the inode of a truncated file. A tree can exceed its quota by what its files regain. At the limit, an overwrite with larger content now replaces the old content and fails, as on a local disk; it was refused at the `open` before.
+**Cost.** Up to 10 bytes in the inode of a truncated file. A tree can exceed its quota by what its files regain. Larger overwrites first lost the old content; see [quota-overwrites.md](../quota-overwrites.md).
 
 **Test.** `TestTruncatedFileRegainsItsSizeAtAQuota`.

@@ -1,13 +1,12 @@
-# Bug 942: a larger overwrite with `O_SYNC` left a file empty at a quota
+# Bug 942: a larger overwrite left a file empty at a quota
 
-**Found by** an independent tester (a model). The fix of 860 had admitted the truncation.
+**Found by** an independent tester (a model), with `O_SYNC` and with `ftruncate`. The fix of 860 had admitted the truncation.
 
-**Cause.** A refused synchronous write has no effect, so no prefix was kept.
+**Cause.** The truncation was saved before the owner knew the new size.
 
-**Fix.** The mount repeats it with the bytes that the file may regain, and returns that short count, as a local disk does.
+**Fix.** The mount saves it [together with the new bytes](../quota-overwrites.md), so a refusal keeps the old content.
 
-**Open.** An overwrite that starts with `ftruncate` to a larger size still ends empty: the call cannot succeed in part, and admitting it would let any truncated file grow without a bound. So does one with `O_DIRECT` and `O_SYNC`, whose later parts can be in flight.
+**First attempt.** A refused synchronous write got a short count, for the bytes that the file may regain. That only turned an empty file into a prefix, and did nothing for `ftruncate` and `O_DIRECT`.
+It stays for a truncation that is saved already.
 
-**Cost.** A second commit after such a refusal.
-
-**Test.** `TestTruncatedFileRegainsItsSizeAtAQuota`.
+**Tests.** `TestRefusedOverwriteKeepsTheOldContent`, `TestTruncatedFileRegainsItsSizeAtAQuota`.

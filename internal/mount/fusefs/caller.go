@@ -10,6 +10,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -39,6 +40,12 @@ func GetProcess(thread uint32) (process, parent uint32) {
 // getReadContext tells the prefetcher which thread reads.
 func (request request) getReadContext() context.Context {
 	return prefetch.WithThread(uninterruptible, request.Pid)
+}
+
+// addDescriptorCheck is volume.WithDescriptorCheck for the thread and the file of request.
+func (request request) addDescriptorCheck(ctx context.Context) context.Context {
+	thread, file := procfs.Thread(request.Pid), request.id
+	return volume.WithDescriptorCheck(ctx, func() bool { return thread.LacksDescriptor(file) })
 }
 
 // errLookUpAgain is an ESTALE that beginMutation has already recorded.

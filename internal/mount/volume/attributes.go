@@ -151,9 +151,10 @@ func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials,
 	if fragment.IsSealed(id) {
 		return Attributes{}, syscall.EROFS
 	}
+	overwriter := volume.findOverwritingHandle(ctx, id, change)
 	if change.Size != nil {
 		change = change.CloneVT()
-		change.Cleared = volume.getClearedPrivileges(ctx, caller)
+		change.Cleared, change.StartsOverwrite = volume.getClearedPrivileges(ctx, caller), overwriter != nil
 	} else if (change.Uid != nil || change.Gid != nil) && !fragment.IsDirectory(id) {
 		change = change.CloneVT()
 		change.Cleared = &pb.Privileges{SetId: true, Capabilities: true}
@@ -178,6 +179,9 @@ func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials,
 	} else {
 		reply, err = volume.mutateCreated(ctx, id, mutation)
 	}
+	if overwriter != nil && errors.Is(err, syscall.EDQUOT) {
+		reply, err = nil, overwriter.bufferTruncation(ctx)
+	}
 	if err != nil {
 		return Attributes{}, err
 	}
@@ -194,7 +198,13 @@ func (volume *Volume) mutateUnbuffered(ctx context.Context, file uint64, mutatio
 	var refusal error
 	err := writer.lockUnlessInterrupted(ctx, func() error {
 		writer.operation.Lock()
-		err := writer.commitOrDiscard(commitAndKeep)
+		var err error
+		if size != nil {
+			err = writer.commitOverwriteWithSize(ctx, *size)
+		}
+		if err == nil {
+			err = writer.commitOrDiscard(commitAndKeep)
+		}
 		if size != nil && writer.isRefusedByQuota(err) {
 			refusal, err = err, nil
 		}

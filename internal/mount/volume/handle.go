@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type Handle struct {
 	// failure is set for good once bytes that were written through this handle are lost.
 	failure    atomic.Pointer[error]
 	isReleased atomic.Bool
+	// hasChangedFile states that a write, an extension or a truncation was attempted through the handle.
+	hasChangedFile atomic.Bool
 	// hasRefusedClose states that the latest close has left unsaved writes in the buffer, so a later Sync must tell their outcome.
 	hasRefusedClose atomic.Bool
 	// hasReportedFailure states that a Sync or a Flush has returned a loss.
@@ -66,6 +69,7 @@ func (volume *Volume) newHandle(caller *pb.Credentials, file uint64, flags int) 
 func (handle *Handle) closeState() {
 	if isWritable(handle.flags) {
 		handle.state.writableCount.Add(-1)
+		handle.state.lastWritableHandle.CompareAndSwap(handle, nil)
 	}
 	if handle.flags&syscall.O_ACCMODE == syscall.O_RDWR {
 		handle.state.storerCount.Add(-1)
@@ -89,7 +93,10 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 	handle := volume.newHandle(caller, file, flags)
 	err := volume.session.Settle(ctx, file)
 	if err == nil && flags&syscall.O_TRUNC != 0 {
-		err = handle.truncateAtOpen(ctx)
+		startsOverwrite := handle.mayBufferTruncation()
+		if err = handle.truncateAtOpen(ctx, startsOverwrite); startsOverwrite && errors.Is(err, syscall.EDQUOT) {
+			err = handle.bufferTruncation(ctx)
+		}
 	}
 	var view session.View
 	var attributes Attributes
@@ -105,22 +112,25 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 	}
 	_ = handle.checkLocks(view.Inode) // A new handle relies on no lock.
 	handle.lockLossCount, handle.openedVersion = handle.state.getLockLossCount(), view.Inode.GetDataVersion()
+	if handle.thread = prefetch.GetThread(ctx); isWritable(flags) {
+		handle.state.lastWritableHandle.Store(handle)
+	}
 	if volume.countOpen(view, isWritable(flags)); flags&syscall.O_ACCMODE != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0 {
-		handle.opened, handle.thread = view.Inode, prefetch.GetThread(ctx)
+		handle.opened = view.Inode
 		volume.observeAccess(ctx, prefetch.KindOpen, 0, view)
 	}
 	return handle, attributes, nil
 }
 
 // truncateAtOpen truncates the file and acquires its write lease with one mutation.
-func (handle *Handle) truncateAtOpen(ctx context.Context) error {
+func (handle *Handle) truncateAtOpen(ctx context.Context, startsOverwrite bool) error {
 	writer := handle.volume.getFileWriter(handle.state)
 	// The acquisition may be queued behind that of another mount, which waits for this release.
 	if err := writer.lockUnlessInterrupted(ctx, writer.lockWithoutLease); err != nil {
 		return err
 	}
 	defer writer.operation.Unlock()
-	acquire := &pb.AcquireWrite{Truncate: true, Cleared: handle.volume.getClearedPrivileges(ctx, handle.caller)}
+	acquire := &pb.AcquireWrite{Truncate: true, StartsOverwrite: startsOverwrite, Cleared: handle.volume.getClearedPrivileges(ctx, handle.caller)}
 	clearLosses := handle.volume.writeLosses.beginTruncation(handle.state)
 	err := writer.acquireFileLease(ctx, handle.caller, acquire, handle.state.getLockLossCount())
 	if err == nil {
@@ -152,8 +162,8 @@ func getTruncationFailure(ctx context.Context) error {
 
 type descriptorCheckKey struct{}
 
-// WithDescriptorCheck returns a context for a truncation by path. lacksDescriptor reports whether the caller is known to
-// have no descriptor of the file, and so no lock on it. It runs only after the loss of a lock.
+// WithDescriptorCheck returns a context for a truncation by path or a Flush. lacksDescriptor reports whether the caller is known to
+// have no descriptor of the file, and so no lock on it. It runs only after the loss of a lock, or at a quota.
 func WithDescriptorCheck(ctx context.Context, lacksDescriptor func() bool) context.Context {
 	return context.WithValue(ctx, descriptorCheckKey{}, lacksDescriptor)
 }
@@ -236,8 +246,13 @@ func (handle *Handle) saveWrites() error {
 
 // Flush is close(2) of one descriptor: it commits the buffered writes, and then releases the
 // fcntl(2) locks of owner on the file. The handle stays usable.
-func (handle *Handle) Flush(_ context.Context, owner uint64) error {
-	err := handle.saveWrites()
+func (handle *Handle) Flush(ctx context.Context, owner uint64) error {
+	var err error
+	if handle.continuesOverwrite(ctx) {
+		err = handle.reportFailure()
+	} else {
+		err = handle.saveWrites()
+	}
 	_ = handle.CheckLockOwner(owner) // The handle keeps the failure.
 	// Only the Release ends the handle's other locks, and no application gets that result. No call waits for a second refusal.
 	lockErr := handle.releaseLocksAtClose(func(held lockOwner, _ *Handle) bool { return held == lockOwner{id: owner} }, err == nil)

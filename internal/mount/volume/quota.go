@@ -16,7 +16,7 @@ import (
 
 // isRefusedByQuota reports whether cause, the error of a commit, has left a buffer of which a prefix may still fit. The caller holds operation.
 func (writer *fileWriter) isRefusedByQuota(cause error) bool {
-	return errors.Is(cause, syscall.EDQUOT) && writer.Fence != 0 && writer.pending == nil && writer.buffer.IsDirty() && !writer.buffer.IsTruncated()
+	return errors.Is(cause, syscall.EDQUOT) && writer.Fence != 0 && writer.pending == nil && writer.buffer.IsDirty()
 }
 
 // commitPrefix commits change without its bytes from size on. It keeps the lease and the buffer, which the caller must replace
@@ -31,13 +31,13 @@ func (writer *fileWriter) commitPrefix(change *pb.ContentChange, size uint64) er
 }
 
 // commitRegainableBytes precedes the discard of a buffer whose commit has failed with cause. An overwrite that outgrows its quota
-// then leaves as many bytes as the file had, like one on a local disk. A call that fails by itself must have no effect.
+// after its truncation was saved then leaves as many bytes as the file had, like one on a local disk. A call that fails by itself must have no effect.
 func (writer *fileWriter) commitRegainableBytes(cause error) {
-	if !writer.isRefusedByQuota(cause) || writer.hasOnlyUnacknowledgedChange {
+	if !writer.isRefusedByQuota(cause) || writer.hasOnlyUnacknowledgedChange || writer.buffer.IsTruncated() {
 		return
 	}
-	if change, base, err := writer.buildChange(); err == nil && base.RegainableSize > base.Size {
-		_ = writer.commitPrefix(change, base.RegainableSize) // The writers get cause in any case.
+	if change, base, err := writer.buildChange(); err == nil && state.GetRegainableDataEnd(base) > base.Size {
+		_ = writer.commitPrefix(change, state.GetRegainableDataEnd(base)) // The writers get cause in any case.
 	}
 }
 
@@ -115,5 +115,8 @@ func (volume *Volume) checkEnteredQuotas(ctx context.Context, source, target uin
 // GetRegainableSize returns the size up to which no quota refuses the growth of the truncated file, or 0.
 func (handle *Handle) GetRegainableSize(ctx context.Context) uint64 {
 	view, _ := handle.volume.session.Read(ctx, handle.state.id, session.Query{}) // The caller has a refusal to report instead.
-	return view.Inode.GetRegainableSize()
+	if view.Inode.GetRegainableSize() == 0 {
+		return 0
+	}
+	return state.GetRegainableDataEnd(view.Inode)
 }

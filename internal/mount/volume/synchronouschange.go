@@ -37,7 +37,8 @@ func (writer *fileWriter) runChange(ctx context.Context, handle *Handle, apply f
 	if change == nil && (handle.flags&syscall.O_DSYNC == 0 || getWriteHook(ctx) != nil) {
 		return apply()
 	}
-	if writer.buffer.IsDirty() && handle.getFailure() == nil { // Only a change that is alone in the buffer can be undone without a loss.
+	// Only a change that is alone in the buffer can be undone without a loss. The refusal of an overwrite also undoes its truncation.
+	if writer.buffer.IsDirty() && !writer.hasOnlyTruncation() && handle.getFailure() == nil {
 		if err := writer.commitOrDiscard(commitAndKeep); err != nil {
 			return err
 		}

@@ -92,6 +92,7 @@ func (handle *Handle) changeLeasedFile(ctx context.Context, write *writeRequest,
 	if !isWritable(handle.flags) {
 		return syscall.EBADF
 	}
+	handle.hasChangedFile.Store(true)
 	writer, startedAt := handle.volume.getFileWriter(handle.state), clock.Now()
 	writer.operation.Lock()
 	defer writer.operation.Unlock()

@@ -124,7 +124,7 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 // planCurrentOperations is planOperations on the owned fragment id. It plans a rename for the file
 // that has the target name now, if Rename.replaces_any_file allows that.
 func (server *mutationServer) planCurrentOperations(id uint64, mutation *pb.Mutation) ([]*pb.Operation, syscall.Errno) {
-	if hasVersion5Snapshot(mutation) && !server.IsFormatActive(format.Version5) {
+	if (hasVersion5Snapshot(mutation) || startsOverwrite(mutation)) && !server.IsFormatActive(format.Version5) {
 		return nil, syscall.EOPNOTSUPP
 	}
 	inode, rename := server.view.GetHeader(id), mutation.GetRename()

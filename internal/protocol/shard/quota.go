@@ -44,6 +44,7 @@ func (keeper *totalsKeeper) exceedsQuota(id uint64, mutation *pb.Mutation) bool 
 	change, write, attributes := update.GetCommitWrite().GetChange(), update.GetWriteThrough(), update.GetSetAttributes()
 	// In an older format, a truncation to 0 bytes would discard saved bytes for new ones that are then refused.
 	isUnsafeRewrite := !isRegainRecorded && (update.GetAcquireWrite().GetTruncate() || attributes != nil && attributes.Size != nil && *attributes.Size == 0)
+	isUnsafeRewrite = isUnsafeRewrite || startsOverwrite(mutation) // The mount then commits the truncation with the new bytes.
 	isAddition := keeper.addsToTree(mutation)
 	if !isAddition && !isUnsafeRewrite && change == nil && write == nil && attributes.GetSize() == 0 {
 		return false
@@ -56,11 +57,21 @@ func (keeper *totalsKeeper) exceedsQuota(id uint64, mutation *pb.Mutation) bool 
 	if isAddition {
 		return exceeded != 0
 	}
-	newSize := max(change.GetSize(), attributes.GetSize())
-	if write != nil {
-		newSize = state.GetWriteOffset(inode, write) + uint64(len(write.Data))
+	if exceeded&treeusage.ByteLimit == 0 {
+		return false
 	}
-	return exceeded&treeusage.ByteLimit != 0 && (isUnsafeRewrite && inode.Size > 0 || newSize > state.GetQuotaExemptSize(inode))
+	if write != nil {
+		slice := &pb.Slice{FileOffset: state.GetWriteOffset(inode, write), Length: uint32(len(write.Data))}
+		change = &pb.ContentChange{Size: fragment.GetSliceEnd(slice), Slices: []*pb.Slice{slice}}
+	} else if change == nil {
+		change = &pb.ContentChange{Size: attributes.GetSize()}
+	}
+	return isUnsafeRewrite && inode.Size > 0 || !state.IsExemptFromQuota(inode, change)
+}
+
+func startsOverwrite(mutation *pb.Mutation) bool {
+	update := mutation.GetUpdate()
+	return update.GetSetAttributes().GetStartsOverwrite() || update.GetAcquireWrite().GetStartsOverwrite()
 }
 
 // addsToTree reports whether mutation may bring a name into the tree of a quota above its first fragment. A seal or an unseal in

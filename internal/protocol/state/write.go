@@ -4,7 +4,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -146,6 +145,7 @@ func (edit *change) changeContent(inode *pb.Inode, content *pb.ContentChange) er
 	case content.Size > fragment.MaxFileSize:
 		return syscall.EFBIG
 	}
+	edit.recordRegainableSize(inode, content)
 	retainedSize := content.Size
 	if content.TruncateSize != nil {
 		retainedSize = min(retainedSize, content.GetTruncateSize())
@@ -158,24 +158,11 @@ func (edit *change) changeContent(inode *pb.Inode, content *pb.ContentChange) er
 	if err := edit.patchSlices(inode, &pb.SlicePatch{RetainedSize: retainedSize, Slices: fragment.MergeHoles(content.Slices, content.Holes)}); err != nil {
 		return err
 	}
-	edit.recordRegainableSize(inode, content.Size)
 	// The writer has already shown this ctime, and git, which records it before close(2), relies on it.
 	inode.Size, inode.MtimeNs, inode.CtimeNs = content.Size, content.MtimeNs, max(inode.CtimeNs+1, content.MtimeNs)
 	inode.DataVersion++
 	return nil
 }
-
-// recordRegainableSize precedes the change of the size of inode to newSize.
-func (edit *change) recordRegainableSize(inode *pb.Inode, newSize uint64) {
-	if largestSize := GetQuotaExemptSize(inode); newSize >= largestSize {
-		inode.RegainableSize = 0
-	} else if edit.state.IsFormatActive(format.Version5) {
-		inode.RegainableSize = largestSize
-	}
-}
-
-// GetQuotaExemptSize returns the size up to which no quota refuses a change of file, so that an overwrite can replace what it has truncated.
-func GetQuotaExemptSize(file *pb.Inode) uint64 { return max(file.Size, file.RegainableSize) }
 
 // subtractExtents returns the elements of previous whose extent is not in current.
 func subtractExtents(previous, current []*pb.Slice) []*pb.Slice {

@@ -153,6 +153,8 @@ type Inode struct {
 	// regainable_size is the largest size that a truncated file has had, until it has that again, and otherwise 0. No quota
 	// refuses growth up to it. From format version 5.
 	RegainableSize uint64 `protobuf:"varint,281,opt,name=regainable_size,json=regainableSize,proto3" json:"regainable_size,omitempty"`
+	// regainable_hole_bytes is the part of regainable_size - size that was holes, and comes back only as holes. From format version 5.
+	RegainableHoleBytes uint64 `protobuf:"varint,283,opt,name=regainable_hole_bytes,json=regainableHoleBytes,proto3" json:"regainable_hole_bytes,omitempty"`
 	// inheritance_version counts the changes of what new entries inherit from a directory: its default ACL, its
 	// set-group-ID bit and, with that, its group. From format version 5.
 	InheritanceVersion uint64 `protobuf:"varint,282,opt,name=inheritance_version,json=inheritanceVersion,proto3" json:"inheritance_version,omitempty"`
@@ -487,6 +489,13 @@ func (x *Inode) GetRemovalRun() *RemovalRun {
 func (x *Inode) GetRegainableSize() uint64 {
 	if x != nil {
 		return x.RegainableSize
+	}
+	return 0
+}
+
+func (x *Inode) GetRegainableHoleBytes() uint64 {
+	if x != nil {
+		return x.RegainableHoleBytes
 	}
 	return 0
 }
@@ -2521,9 +2530,11 @@ type SetAttributes struct {
 	// is_touch states that both times are the current one, which a user who may write the inode can set.
 	IsTouch bool `protobuf:"varint,9,opt,name=is_touch,json=isTouch,proto3" json:"is_touch,omitempty"`
 	// is_fence, if no other field is set, makes a change that only raises the version and the change time. It needs only read access.
-	IsFence       bool `protobuf:"varint,10,opt,name=is_fence,json=isFence,proto3" json:"is_fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFence bool `protobuf:"varint,10,opt,name=is_fence,json=isFence,proto3" json:"is_fence,omitempty"`
+	// starts_overwrite fails the truncation of a file that is not empty with EDQUOT at a byte quota. From format version 5.
+	StartsOverwrite bool `protobuf:"varint,280,opt,name=starts_overwrite,json=startsOverwrite,proto3" json:"starts_overwrite,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetAttributes) Reset() {
@@ -2622,6 +2633,13 @@ func (x *SetAttributes) GetIsTouch() bool {
 func (x *SetAttributes) GetIsFence() bool {
 	if x != nil {
 		return x.IsFence
+	}
+	return false
+}
+
+func (x *SetAttributes) GetStartsOverwrite() bool {
+	if x != nil {
+		return x.StartsOverwrite
 	}
 	return false
 }
@@ -2764,9 +2782,11 @@ type AcquireWrite struct {
 	// is_optional fails the operation with EBUSY if the file is contended. The mount then sends a WriteThrough.
 	IsOptional bool `protobuf:"varint,110,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
 	// is_for_pages states that a page fault needs the lease. That may only read, so it counts nothing towards a move.
-	IsForPages    bool `protobuf:"varint,160,opt,name=is_for_pages,json=isForPages,proto3" json:"is_for_pages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsForPages bool `protobuf:"varint,160,opt,name=is_for_pages,json=isForPages,proto3" json:"is_for_pages,omitempty"`
+	// starts_overwrite is SetAttributes.starts_overwrite for truncate.
+	StartsOverwrite bool `protobuf:"varint,280,opt,name=starts_overwrite,json=startsOverwrite,proto3" json:"starts_overwrite,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AcquireWrite) Reset() {
@@ -2837,6 +2857,13 @@ func (x *AcquireWrite) GetIsOptional() bool {
 func (x *AcquireWrite) GetIsForPages() bool {
 	if x != nil {
 		return x.IsForPages
+	}
+	return false
+}
+
+func (x *AcquireWrite) GetStartsOverwrite() bool {
+	if x != nil {
+		return x.StartsOverwrite
 	}
 	return false
 }
@@ -3921,7 +3948,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\xb8\f\n" +
+	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\xed\f\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3972,7 +3999,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\x0fopening_time_ns\x18\xcd\x03 \x01(\x10H\x00R\ropeningTimeNs\x88\x01\x01\x124\n" +
 	"\vremoval_run\x18\xcc\x03 \x01(\v2\x12.roamfs.RemovalRunR\n" +
 	"removalRun\x12(\n" +
-	"\x0fregainable_size\x18\x99\x02 \x01(\x04R\x0eregainableSize\x120\n" +
+	"\x0fregainable_size\x18\x99\x02 \x01(\x04R\x0eregainableSize\x123\n" +
+	"\x15regainable_hole_bytes\x18\x9b\x02 \x01(\x04R\x13regainableHoleBytes\x120\n" +
 	"\x13inheritance_version\x18\x9a\x02 \x01(\x04R\x12inheritanceVersionB\x12\n" +
 	"\x10_opening_time_ns\"`\n" +
 	"\n" +
@@ -4140,7 +4168,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x1crequired_inheritance_version\x18\x9a\x02 \x01(\x04H\x01R\x1arequiredInheritanceVersion\x88\x01\x01B\x06\n" +
 	"\x04kindB\x1f\n" +
 	"\x1d_required_inheritance_version\"\b\n" +
-	"\x06Settle\"\xe8\x02\n" +
+	"\x06Settle\"\x94\x03\n" +
 	"\rSetAttributes\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
 	"\x03uid\x18\x02 \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
@@ -4152,7 +4180,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\ais_open\x18\b \x01(\bR\x06isOpen\x12\x19\n" +
 	"\bis_touch\x18\t \x01(\bR\aisTouch\x12\x19\n" +
 	"\bis_fence\x18\n" +
-	" \x01(\bR\aisFenceB\a\n" +
+	" \x01(\bR\aisFence\x12*\n" +
+	"\x10starts_overwrite\x18\x98\x02 \x01(\bR\x0fstartsOverwriteB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\a\n" +
@@ -4167,7 +4196,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\x12\x14\n" +
-	"\x05flags\x18\x04 \x01(\rR\x05flags\"\xe2\x01\n" +
+	"\x05flags\x18\x04 \x01(\rR\x05flags\"\x8e\x02\n" +
 	"\fAcquireWrite\x12\x1a\n" +
 	"\btruncate\x18\x01 \x01(\bR\btruncate\x12!\n" +
 	"\frequire_lock\x18\x02 \x01(\bR\vrequireLock\x12,\n" +
@@ -4176,7 +4205,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\vis_optional\x18n \x01(\bR\n" +
 	"isOptional\x12!\n" +
 	"\fis_for_pages\x18\xa0\x01 \x01(\bR\n" +
-	"isForPages\"\xd2\x01\n" +
+	"isForPages\x12*\n" +
+	"\x10starts_overwrite\x18\x98\x02 \x01(\bR\x0fstartsOverwrite\"\xd2\x01\n" +
 	"\fWriteThrough\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
 	"\x06offset\x18\x02 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x1a\n" +

@@ -61,6 +61,7 @@ func (m *Inode) CloneVT() *Inode {
 	r.ExposureTimeNs = m.ExposureTimeNs
 	r.RemovalRun = m.RemovalRun.CloneVT()
 	r.RegainableSize = m.RegainableSize
+	r.RegainableHoleBytes = m.RegainableHoleBytes
 	r.InheritanceVersion = m.InheritanceVersion
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*ParentLink, len(rhs))
@@ -867,6 +868,7 @@ func (m *SetAttributes) CloneVT() *SetAttributes {
 	r.IsOpen = m.IsOpen
 	r.IsTouch = m.IsTouch
 	r.IsFence = m.IsFence
+	r.StartsOverwrite = m.StartsOverwrite
 	if rhs := m.Mode; rhs != nil {
 		tmpVal := *rhs
 		r.Mode = &tmpVal
@@ -959,6 +961,7 @@ func (m *AcquireWrite) CloneVT() *AcquireWrite {
 	r.IsStreaming = m.IsStreaming
 	r.IsOptional = m.IsOptional
 	r.IsForPages = m.IsForPages
+	r.StartsOverwrite = m.StartsOverwrite
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1385,6 +1388,13 @@ func (m *Inode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1c
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.RegainableHoleBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegainableHoleBytes))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.InheritanceVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritanceVersion))
@@ -3818,6 +3828,18 @@ func (m *SetAttributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartsOverwrite {
+		i--
+		if m.StartsOverwrite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsFence {
 		i--
 		if m.IsFence {
@@ -4037,6 +4059,18 @@ func (m *AcquireWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartsOverwrite {
+		i--
+		if m.StartsOverwrite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.IsForPages {
 		i--
@@ -5247,6 +5281,9 @@ func (m *Inode) SizeVT() (n int) {
 	if m.InheritanceVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritanceVersion))
 	}
+	if m.RegainableHoleBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RegainableHoleBytes))
+	}
 	if m.RemovalRun != nil {
 		l = m.RemovalRun.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6183,6 +6220,9 @@ func (m *SetAttributes) SizeVT() (n int) {
 	if m.IsFence {
 		n += 2
 	}
+	if m.StartsOverwrite {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6250,6 +6290,9 @@ func (m *AcquireWrite) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsForPages {
+		n += 3
+	}
+	if m.StartsOverwrite {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7632,6 +7675,25 @@ func (m *Inode) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InheritanceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 283:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegainableHoleBytes", wireType)
+			}
+			m.RegainableHoleBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegainableHoleBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11945,6 +12007,26 @@ func (m *SetAttributes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFence = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsOverwrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartsOverwrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12381,6 +12463,26 @@ func (m *AcquireWrite) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsForPages = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsOverwrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartsOverwrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15528,6 +15630,25 @@ func (m *Inode) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InheritanceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 283:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegainableHoleBytes", wireType)
+			}
+			m.RegainableHoleBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegainableHoleBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19827,6 +19948,26 @@ func (m *SetAttributes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFence = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsOverwrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartsOverwrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20257,6 +20398,26 @@ func (m *AcquireWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsForPages = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsOverwrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartsOverwrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
