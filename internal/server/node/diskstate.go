@@ -25,8 +25,9 @@ const (
 // diskEvidence keeps the files by which a node judges its data directory at its next start: the
 // witness file, the origin file and the phase file.
 type diskEvidence struct {
-	node    *Node
-	witness *witnessFile
+	node      *Node
+	witness   *witnessFile
+	evictions *evictionRecord
 	// phase and isOriginal follow this process's writes.
 	phase                 string
 	hasOrigin, isOriginal bool
@@ -56,8 +57,13 @@ func openDiskEvidence(node *Node, witnessPath string, identity diskIdentity) (ev
 		}
 	}
 	evidence.hasEarlierFormat, evidence.wasNew = evidence.phase == "", evidence.phase == phaseNew
-	evidence.witness, err = openWitnessFile(witnessPath, identity)
-	return evidence, err
+	if evidence.witness, err = openWitnessFile(witnessPath, identity); err != nil {
+		return nil, err
+	}
+	if evidence.evictions, err = loadEvictionRecord(evidence.witness, identity.Site); err != nil {
+		return nil, errors.Join(err, evidence.Close())
+	}
+	return evidence, nil
 }
 
 func (evidence *diskEvidence) getState() pb.DiskState { return pb.DiskState(evidence.state.Load()) }

@@ -37,6 +37,9 @@ func indexEvictions(siteMap *pb.SiteMap) map[string]time.Time {
 // isEvicted is the argument of pki.Credentials.RefuseEvicted.
 func (node *Node) isEvicted(identity pki.Identity, issueTime time.Time) bool {
 	evictionTime, isListed := node.topology.Load().evictionTimes[identity.Name]
+	if recordedTime := node.evidence.evictions.timesAtStart[identity.Name]; recordedTime.After(evictionTime) {
+		evictionTime, isListed = recordedTime, true
+	}
 	return isListed && identity.Role == pki.RoleMount && identity.Site == node.site && !issueTime.After(evictionTime)
 }
 
@@ -143,8 +146,7 @@ func (node *Node) deliverToSite(ctx context.Context, evictions []*pb.Eviction, s
 	defer cancel()
 	response, err := node.routeAdminRequest(ctx, &pb.AdminRequest{Site: site, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_SITE_MAP}})
 	if missing := listMissingEvictions(evictions, site, response.GetMap()); err == nil && len(missing) > 0 {
-		change := &pb.MembershipChange{Evictions: missing}
-		response, err = node.routeAdminRequest(ctx, &pb.AdminRequest{Site: site, Kind: &pb.AdminRequest_ChangeMembership{ChangeMembership: change}})
+		response, err = node.routeAdminRequest(ctx, newEvictionRequest(site, missing))
 	}
 	if err != nil {
 		node.logger.Debug("cannot deliver evictions", "site", node.getSiteName(site), "error", err)

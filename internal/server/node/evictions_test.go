@@ -49,3 +49,21 @@ func TestNodeThatHasMissedAnEvictionServesNoMountCertificate(t *testing.T) {
 		requireNoError(t, err)
 	}
 }
+
+func TestRestoreUndoesNoEviction(t *testing.T) {
+	t.Parallel()
+	c, numbers := testcluster.Start(t, testcluster.Options{SiteCount: 1, ShardCount: 1}), []uint32{1, 2, 3}
+	stopNodes(t, c, copyToBackup, numbers...)
+	startNodes(c, numbers...)
+	c.WaitUntilHealthy()
+	_, err := c.Admin.Evict(t.Context(), "stolen", c.Admin.GetSiteName(1))
+	requireNoError(t, err)
+	stopNodes(t, c, restoreBackup, numbers...)
+	c.BeginGeneration(numbers...)
+	startNodes(c, numbers...)
+	c.WaitUntil("the restored site map has the eviction", func() bool {
+		_ = c.Admin.AcceptDisks(t.Context(), 1) // It fails until the nodes have started.
+		siteMap, _ := c.Admin.GetSiteMap(t.Context(), 1)
+		return len(siteMap.GetEvictions()) == 1
+	})
+}

@@ -347,6 +347,7 @@ func (node *Node) startServices(config *Config) error {
 	node.services.Go(func() { node.runMaintenance(ctx) })
 	node.services.Go(func() { node.admission.runLoop(ctx) })
 	node.services.Go(func() { node.runUsageCounts(ctx) })
+	node.services.Go(func() { node.keepEvictions(ctx) })
 	node.services.Go(func() { node.exitAfterDamage(ctx) })
 	if node.protector != nil {
 		var scans sync.WaitGroup // It ends first, while the node still serves the protector's last requests.

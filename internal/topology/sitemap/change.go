@@ -48,7 +48,7 @@ func ApplyChange(current *pb.SiteMap, change *pb.MembershipChange) (*pb.SiteMap,
 	if err := raiseFormats(next, change.Formats); err != nil {
 		return nil, err
 	}
-	if err := addEvictions(next, change.Evictions); err != nil {
+	if err := AddEvictions(next, change.Evictions); err != nil {
 		return nil, err
 	}
 	for _, added := range change.AddedNodes {

@@ -20,7 +20,8 @@ func HasEviction(siteMap *pb.SiteMap, eviction *pb.Eviction) bool {
 	return index >= 0 && siteMap.Evictions[index].TimeNs >= eviction.TimeNs
 }
 
-func addEvictions(siteMap *pb.SiteMap, evictions []*pb.Eviction) error {
+// AddEvictions changes siteMap in place.
+func AddEvictions(siteMap *pb.SiteMap, evictions []*pb.Eviction) error {
 	for _, added := range evictions {
 		if added.GetSite() == 0 || added.Name == "" {
 			return errors.New("an eviction needs a site and a name")
