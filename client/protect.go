@@ -21,7 +21,7 @@ type ProtectOptions struct {
 // Protect has the cluster take, copy and expire snapshots of the directory path, with the rights of the client's user. It replaces
 // the previous policy. The user must be root, have set that policy or, if there is none, own the directory.
 func (client *Client) Protect(ctx context.Context, path string, options ProtectOptions) error {
-	return client.useTreeName(ctx, "protect", path, func(source location) error {
+	return client.useTreeName(ctx, "protect", path, followLast, func(source location) error {
 		target, err := client.resolvePath(ctx, options.Into, followLast)
 		if err != nil {
 			return err
@@ -36,5 +36,5 @@ func (client *Client) Protect(ctx context.Context, path string, options ProtectO
 
 // Unprotect removes the policy of Protect, and keeps its snapshots.
 func (client *Client) Unprotect(ctx context.Context, path string) error {
-	return client.useTreeName(ctx, "unprotect", path, func(source location) error { return client.volume.Protect(ctx, client.caller, source.inode.ID, nil) })
+	return client.useTreeName(ctx, "unprotect", path, followLast, func(source location) error { return client.volume.Protect(ctx, client.caller, source.inode.ID, nil) })
 }

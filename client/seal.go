@@ -42,7 +42,7 @@ func (client *Client) describeSeal(seal *pb.Seal) *SealInfo {
 // change fails with EROFS. On a sealed tree it only adds copies. It fails with EBUSY if a file is open for
 // writing, except with options.As, which takes what was saved at one instant. The user must own each file and directory, or be able to read it and, without options.As, to write it.
 func (client *Client) Seal(ctx context.Context, path string, options SealOptions) error {
-	return client.useTreeName(ctx, "seal", path, func(source location) (err error) {
+	return client.useTreeName(ctx, "seal", path, followLast, func(source location) (err error) {
 		request := volume.SealRequest{Source: source.inode, IsSnapshot: options.As != "", Wait: options.Wait, Report: convertReport(options.Report)}
 		if request.CopySites, err = client.getConfig().FindSiteNumbers(options.CopyAt); err != nil {
 			return err
@@ -67,13 +67,20 @@ func (client *Client) Unseal(ctx context.Context, path string, report func(Progr
 	return client.replaceSealed(ctx, path, false, report)
 }
 
-// RemoveSealed is Unseal followed by RemoveAll, in one step that needs no free space.
+// RemoveSealed is Unseal followed by RemoveAll, in one step that needs no free space. A symbolic link gives ENOTDIR.
 func (client *Client) RemoveSealed(ctx context.Context, path string) error {
 	return client.replaceSealed(ctx, path, true, nil)
 }
 
 func (client *Client) replaceSealed(ctx context.Context, path string, isRemoved bool, report func(Progress)) error {
-	return client.useTreeName(ctx, "unseal", path, func(found location) error {
+	follows := followLast
+	if isRemoved {
+		follows = changeLast
+	}
+	return client.useTreeName(ctx, "unseal", path, follows, func(found location) error {
+		if found.inode.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+			return syscall.ENOTDIR
+		}
 		if err := client.checkNameChange(found); err != nil {
 			return err
 		}
@@ -82,8 +89,8 @@ func (client *Client) replaceSealed(ctx context.Context, path string, isRemoved 
 }
 
 // useTreeName is useLocation for a path that must exist.
-func (client *Client) useTreeName(ctx context.Context, operation, path string, use func(location) error) error {
-	return client.useLocation(ctx, operation, path, followLast, func(found location) error {
+func (client *Client) useTreeName(ctx context.Context, operation, path string, follows symlinkPolicy, use func(location) error) error {
+	return client.useLocation(ctx, operation, path, follows, func(found location) error {
 		if found.inode.ID == 0 {
 			return syscall.ENOENT
 		}

@@ -70,6 +70,31 @@ func TestTreeRemovalSeesAMountPointBelowARenamedDirectory(t *testing.T) {
 	}
 }
 
+func TestCommandsSeeAMountPointThatHasMovedBelowTheirPath(t *testing.T) {
+	cluster := startTreeCluster(t, 2)
+	own, other := cluster.GetPath("vancouver-1"), cluster.GetPath("tokyo-1")
+	for index, command := range []string{"rm -r $top", "chmod -R 700 $top", "seal $top", "seal $top/deep/shot/cache/directory", "rm -r $top/link/file"} {
+		requireScript(t, own, fmt.Sprintf(`export top=%[2]d; mkdir -p shot/cache/directory $top/deep; touch shot/cache/file; chmod 644 shot/cache/file; ln -s deep/shot/cache $top/link
+			unshare --mount sh -ec 'mount -t tmpfs none shot/cache; mv %[1]s/shot %[1]s/$top/deep; ! "$0" %[3]s' "$0"
+			cd %[1]s/$top/deep/shot/cache; test $(stat -c %%a file) = 644; touch directory/new`, other, index, command))
+	}
+}
+
+func TestCommandFollowsALinkBelowACoveredWorkingDirectory(t *testing.T) {
+	requireScript(t, startTreeCluster(t, 1).GetPath("vancouver-1"), `mkdir -p work/nested meant cover/nested; touch meant/file cover/nested/file; ln -s nested work/link
+		unshare --mount sh -ec 'top=$PWD; mount --bind meant work/nested; cd work; mount --bind $top/cover $top/work; "$0" rm -r link/file' "$0"
+		test -e cover/nested/file; test ! -e meant/file`)
+}
+
+func TestRemovalOfASealedTreeRefusesASymbolicLink(t *testing.T) {
+	top := startTreeCluster(t, 1).GetPath("vancouver-1")
+	requireScript(t, top, `mkdir v1; "$0" seal v1; ln -s v1 latest`)
+	for _, path := range []string{"latest", "latest/"} {
+		expectScriptFailure(t, top, 0, `"$0" unseal --remove `+path, "is a symbolic link")
+	}
+	requireScript(t, top, `"$0" unseal --remove v1`)
+}
+
 func TestPrefetchOfManyLinksNeedsFewDescriptors(t *testing.T) {
 	cluster := startTreeCluster(t, 1)
 	requireScript(t, string(cluster.Directory), fmt.Sprintf(`touch %[1]s; python3 -c "

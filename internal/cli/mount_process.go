@@ -158,7 +158,7 @@ func (process *mountProcess) serveMount(ctx context.Context, served *servedMount
 		controlServer.Go(func() {
 			server.HasRootSquash, server.Handovers = mounted.HasRootSquash(), served.handovers
 			server.Subdirectory = control.Subdirectory{Path: process.subdirectoryPath, ID: attached.GetRoot()}
-			server.RootPath = attached.GetRootPath()
+			server.RootPath, server.FindKernelInode = attached.GetRootPath(), attached.FindKernelInode
 			server.GetRequiredFormat = connection.GetRequiredFormat
 			control.RegisterAdmin(server, connection.GetAdminClient())
 			control.RegisterCacheCounts(server, mounted)

@@ -3,7 +3,9 @@ package cli
 import (
 	"fmt"
 	"io"
+	"os"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -70,6 +72,9 @@ You must own the top directory or have sealed it, and every site with a copy mus
 			outcome := "is writable"
 			if parameters.Remove {
 				outcome = "is removed"
+				if _, err := os.Readlink(strings.TrimRight(arguments[0], "/")); err == nil {
+					return fmt.Errorf("%q is a symbolic link; --remove needs the path of the tree itself: %w", arguments[0], syscall.ENOTDIR)
+				}
 			}
 			return invokeWithProgress(command, control.Unseal, arguments[0], parameters, outcome)
 		},

@@ -4,10 +4,10 @@
 
 **Cause.** The kernel lists a mount point by its old path until it looks up the new name, which the command never made it do.
 
-**Fix.** If a roamfs mount has a mount point inside it, a tree command first opens its path with `O_PATH`.
+**Fix.** The mount knows which inode the kernel has at each listed path. Each command's walk compares that inode, and a command on a tree follows its links up to its current path.
 
-**Open.** A directory with a mount point that another mount has moved from outside to below the command's path is not seen. Other commands do not make that lookup.
+**First attempt.** A tree command opened its path with `O_PATH` first. That missed a directory that had moved from outside to below that path, and all other commands.
 
-**Cost.** One more read of the mount table, and with such a mount point the lookups of the path.
+**Cost.** Tree commands, `seal` and `unseal` read the ancestors of each mount point inside the mount.
 
-**Test.** `TestTreeRemovalSeesAMountPointBelowARenamedDirectory`.
+**Tests.** `TestTreeRemovalSeesAMountPointBelowARenamedDirectory`, `TestCommandsSeeAMountPointThatHasMovedBelowTheirPath`.

@@ -49,11 +49,11 @@ func (err remoteError) Unwrap() error { return err.errno }
 func followRedirects(ctx context.Context, path string, message request, report func(volume.Progress)) (json.RawMessage, error) {
 	finder := newMountFinder()
 	defer finder.closeFiles()
+	start, rest, err := finder.findMount(path)
+	if err != nil {
+		return nil, err
+	}
 	for range fragment.MaxSymlinkCount {
-		start, rest, err := finder.findMount(path)
-		if err != nil {
-			return nil, err
-		}
 		message.Path, message.StartLength = start.joinPath(rest), len(start.relativePath)
 		final, err := exchangeAcrossTakeover(ctx, start, message, report)
 		switch {
@@ -66,7 +66,9 @@ func followRedirects(ctx context.Context, path string, message request, report f
 		case final.Redirect == nil:
 			return final.Result, nil
 		}
-		path = getRedirectPath(start.mount, final.Redirect)
+		if start, rest, err = finder.followRedirect(start, final); err != nil {
+			return nil, err
+		}
 	}
 	return nil, syscall.ELOOP
 }

@@ -156,22 +156,6 @@ func (finder *mountFinder) identifyMount(opened *openedPath) error {
 
 func getDescriptorLink(file *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", file.Fd()) }
 
-// refreshNestedMountPoints makes the kernel look up path if a roamfs mount has a mount point inside it. Only a lookup of the new
-// name corrects the kernel's path of a mount point after another mount has renamed a directory above it.
-func refreshNestedMountPoints(path string) {
-	mounts, _ := mountinfo.GetMounts(nil) // findMount reports a failure.
-	isRoamfs := map[int]bool{}
-	for _, mount := range mounts {
-		isRoamfs[mount.ID] = mount.FSType == fileSystemType
-	}
-	if !slices.ContainsFunc(mounts, func(mount *mountinfo.Info) bool { return isRoamfs[mount.Parent] }) {
-		return
-	}
-	if file, err := os.OpenFile(path, unix.O_PATH, 0); err == nil { // The mount reports why path does not resolve.
-		_ = file.Close() // It has nothing to flush.
-	}
-}
-
 // countNamesToNestedMount returns how many of names lead from start to a mount point inside its mount, or 0.
 func (finder *mountFinder) countNamesToNestedMount(start *openedPath, names []string) int {
 	path := filepath.Join(start.mount.Mountpoint, start.relativePath)
@@ -199,7 +183,24 @@ func (finder *mountFinder) findMount(path string) (start *openedPath, rest strin
 	default:
 		start, err = finder.openPath(nil, workingDirectoryLink, 0)
 	}
-	names := splitPath(path)
+	if err != nil {
+		return nil, "", err
+	}
+	return finder.findMountFrom(start, splitPath(path))
+}
+
+// followRedirect is findMount for the path that final, the response for a path from start, has redirected.
+func (finder *mountFinder) followRedirect(start *openedPath, final response) (next *openedPath, rest string, err error) {
+	if final.Exit == nil {
+		return finder.findMount(getRedirectPath(start.mount, final.Redirect))
+	}
+	if next, err = finder.openPath(start, string(final.Exit.Walked), 0); err != nil {
+		return nil, "", err
+	}
+	return finder.findMountFrom(next, splitPath(string(final.Exit.Rest)))
+}
+
+func (finder *mountFinder) findMountFrom(start *openedPath, names []string) (_ *openedPath, rest string, err error) {
 	for symlinkCount := 0; err == nil; {
 		switch {
 		case symlinkCount > fragment.MaxSymlinkCount:

@@ -33,6 +33,7 @@ type mountView struct {
 	// nestedPaths has the mount points inside the mount, each from the root of the file system. busyPaths has those inside any
 	// mount of the file system, which the kernel protects from a removal through each of them.
 	nestedPaths, busyPaths []string
+	coveredPaths           []coveredPath
 }
 
 // sendDescriptors precedes a request. It sends the mount point, and then start if that is another file.

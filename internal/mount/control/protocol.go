@@ -60,6 +60,14 @@ type response struct {
 	Errno syscall.Errno `json:"errno,omitempty"`
 	// Redirect is the rest of a path that leaves the mount: absolute, or relative to the mount point.
 	Redirect []byte `json:"redirect,omitempty"`
+	// Exit, if not nil, takes precedence over Redirect, whose absolute path leads elsewhere if the start of the path is covered.
+	Exit *pathExit `json:"exit,omitempty"`
+}
+
+// pathExit divides a path that leaves the mount. Walked has no symbolic link, and leads from the path's start to the other mount.
+type pathExit struct {
+	Walked []byte `json:"walked"`
+	Rest   []byte `json:"rest"`
 }
 
 // getSocketPrefix returns the start of the abstract socket name of the mount with a device number.

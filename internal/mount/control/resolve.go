@@ -33,6 +33,14 @@ func (redirect redirectError) Error() string {
 	return fmt.Sprintf("the path leaves the mount at %q", string(redirect))
 }
 
+// exitError is a redirectError at a mount point or at the root of the mount. See response.Exit.
+type exitError struct {
+	redirectError
+	exit pathExit
+}
+
+func (err exitError) Unwrap() error { return err.redirectError }
+
 // ResolvePath returns the inode that the command's path names. It follows symbolic links, and
 // requires search permission on each directory from the root of the file system.
 func (call *Call) ResolvePath(ctx context.Context) (volume.Attributes, error) {
@@ -99,6 +107,10 @@ func (call *Call) walkPath(ctx context.Context, ancestors []step, rootLength int
 		return nil, syscall.ENAMETOOLONG
 	}
 	names := splitPath(path)
+	var walkedNames []string
+	leaveMount := func(redirect redirectError, rest []string) error {
+		return exitError{redirect, pathExit{[]byte(strings.Join(walkedNames, "/")), []byte(strings.Join(rest, "/"))}}
+	}
 	for symlinkCount := 0; len(names) > 0; {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -111,11 +123,11 @@ func (call *Call) walkPath(ctx context.Context, ancestors []step, rootLength int
 			return nil, err
 		}
 		if name == ".." {
-			if ancestors = ancestors[:len(ancestors)-1]; len(ancestors) < rootLength {
-				return nil, redirectError(strings.Join(names, "/"))
+			if ancestors, walkedNames = ancestors[:len(ancestors)-1], append(walkedNames, name); len(ancestors) < rootLength {
+				return nil, leaveMount(redirectError(strings.Join(names, "/")), names[1:])
 			}
 			if names = names[1:]; call.isNestedMountPoint(ancestors) {
-				return nil, call.redirectToNestedMount(ancestors, names)
+				return nil, leaveMount(call.getNestedRedirect(ancestors, names), names)
 			}
 			continue
 		}
@@ -128,8 +140,8 @@ func (call *Call) walkPath(ctx context.Context, ancestors []step, rootLength int
 			return nil, nameLookupFailure(err, ancestors, name)
 		}
 		if names = names[1:]; target == "" {
-			if ancestors = append(ancestors, step{name, child}); call.isNestedMountPoint(ancestors) {
-				return nil, call.redirectToNestedMount(ancestors, names)
+			if ancestors, walkedNames = append(ancestors, step{name, child}), append(walkedNames, name); call.isNestedMountPoint(ancestors) {
+				return nil, leaveMount(call.getNestedRedirect(ancestors, names), names)
 			}
 			continue
 		}
@@ -153,13 +165,8 @@ func nameLookupFailure(err error, steps []step, name string) error {
 	return volume.NameFragments(err, map[uint64]string{steps[len(steps)-1].inode.ID: directoryPath}, filepath.Join(directoryPath, name))
 }
 
-func (call *Call) isNestedMountPoint(steps []step) bool {
-	return slices.ContainsFunc(call.mount.nestedPaths, func(path string) bool {
-		return filepath.Base(path) == steps[len(steps)-1].name && path == formatSteps(steps)
-	})
-}
-
-func (call *Call) redirectToNestedMount(mountPoint []step, names []string) error {
+// getNestedRedirect returns the absolute path of names below mountPoint.
+func (call *Call) getNestedRedirect(mountPoint []step, names []string) redirectError {
 	return redirectError(strings.Join(append([]string{call.mount.getOuterPath(formatSteps(mountPoint))}, names...), "/"))
 }
 

@@ -128,8 +128,11 @@ func (call *Call) getChangeableName(steps []step) (volume.Name, error) {
 }
 
 // getReplaceableName is getChangeableName for a tree that is detached. Its mount points would be too.
-func (call *Call) getReplaceableName(steps []step) (volume.Name, error) {
+func (call *Call) getReplaceableName(ctx context.Context, steps []step) (volume.Name, error) {
 	name, err := call.getChangeableName(steps)
+	if err == nil {
+		err = call.addCurrentMountPoints(ctx)
+	}
 	if err != nil {
 		return name, err
 	}
@@ -181,7 +184,7 @@ func (methods *placement) sealTree(ctx context.Context, call *Call, parameters S
 	case request.Source.IsSealed:
 		request.Target, err = call.getChangeableName(steps)
 	default:
-		request.Target, err = call.getReplaceableName(steps)
+		request.Target, err = call.getReplaceableName(ctx, steps)
 	}
 	if err != nil {
 		return none, err
@@ -194,7 +197,7 @@ func (methods *placement) unsealTree(ctx context.Context, call *Call, parameters
 	if err != nil {
 		return none, err
 	}
-	name, err := call.getReplaceableName(steps)
+	name, err := call.getReplaceableName(ctx, steps)
 	if err == nil && parameters.RequireRemovable {
 		err = methods.volume.CheckRemovable(ctx, call.Caller, steps[len(steps)-1].inode.ID)
 	}

@@ -41,6 +41,8 @@ type Server struct {
 	Subdirectory Subdirectory
 	// RootPath must be set before Serve if /proc/PID/mountinfo has another path than "/" for that directory.
 	RootPath string
+	// FindKernelInode, which may be replaced before Serve, returns the fragment that the kernel has at a path from the mount's root, or 0.
+	FindKernelInode func(path string) uint64
 	// Handovers, if set before Serve, has further connections.
 	Handovers Handovers
 	// GetRequiredFormat, which may be replaced before Serve, returns the format that a command must know. An older "fsck" would misread stored state.
@@ -92,6 +94,7 @@ func (call *Call) IsPrivileged() bool {
 // NewServer returns a Server with no methods.
 func NewServer(namespace Namespace, logger *slog.Logger) *Server {
 	return &Server{
+		FindKernelInode:   func(string) uint64 { return 0 },
 		GetRequiredFormat: func() format.Version { return format.Baseline },
 
 		namespace: namespace,
@@ -259,6 +262,7 @@ func (server *Server) receiveRequest(connection *net.UnixConn, call *Call, proce
 		err = fmt.Errorf("the command has sent no descriptor of the mount point: %w", syscall.EACCES)
 	default:
 		call.mount, err = readMountView(files[0], process, server.socketName, server.RootPath)
+		call.mount.identifyMountPoints(server.FindKernelInode)
 		call.mount.prependSubdirectory(server.Subdirectory)
 	}
 	if err == nil {
@@ -278,6 +282,9 @@ func (server *Server) receiveRequest(connection *net.UnixConn, call *Call, proce
 }
 
 func buildResponse(result any, err error) response {
+	if left, isExit := errors.AsType[exitError](err); isExit {
+		return response{Redirect: []byte(left.redirectError), Exit: &left.exit}
+	}
 	if redirect, isRedirect := errors.AsType[redirectError](err); isRedirect {
 		return response{Redirect: []byte(redirect)}
 	}

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
-	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 )
 
@@ -83,21 +81,10 @@ func (call *Call) walkNames(ctx context.Context, ancestors []step, names []strin
 }
 
 // findStartNames follows the links of call.start up to the directory rootID.
-func (call *Call) findStartNames(ctx context.Context, rootID uint64) (names []string, err error) {
-	for id := call.start.id; id != rootID; {
-		if id == fragment.RootID || len(names) == fragment.MaxAncestorCount {
-			return nil, fmt.Errorf("%q has been moved out of the mount %q: %w", call.start.path, call.mount.mountPoint, syscall.ESTALE)
-		}
-		links, err := call.namespace.GetLinks(ctx, id)
-		if err != nil && !errors.Is(err, syscall.ESTALE) {
-			return nil, volume.NameFragments(err, nil, filepath.Join(call.mount.root, call.start.path))
-		}
-		if len(links) == 0 {
-			return nil, fmt.Errorf("the directory where the path starts has been removed or replaced: %w", syscall.ENOENT)
-		}
-		link := slices.Collect(maps.Keys(links))[0] // Only a file has several.
-		names, id = append(names, link.Name), link.Directory
+func (call *Call) findStartNames(ctx context.Context, rootID uint64) ([]string, error) {
+	names, err := call.findNames(ctx, rootID, call.start.id)
+	if errors.Is(err, errOutsideRoot) {
+		return nil, fmt.Errorf("%q has been moved out of the mount %q: %w", call.start.path, call.mount.mountPoint, syscall.ESTALE)
 	}
-	slices.Reverse(names)
-	return names, nil
+	return names, volume.NameFragments(err, nil, filepath.Join(call.mount.root, call.start.path))
 }

@@ -51,7 +51,6 @@ type TreeFailure struct {
 
 // ChangeTree applies change at and below path. If path is a symbolic link, only chmod follows it, as in coreutils.
 func ChangeTree(ctx context.Context, path string, change TreeChange, report func(volume.Progress)) (TreeChangeResult, error) {
-	refreshNestedMountPoints(path)
 	trimmed := strings.TrimRight(path, "/")
 	directory, name := filepath.Split(trimmed)
 	hasName, hasSlash := name != "" && name != "." && name != "..", trimmed != path
@@ -122,6 +121,9 @@ func (methods *placement) changeTree(ctx context.Context, call *Call, requested 
 		return result, err
 	}
 	call.resolvedID, call.resolvedPath, call.unresolvedName = top, path, ""
+	if err := call.addCurrentMountPoints(ctx); err != nil {
+		return result, err
+	}
 	// The caller sees another file system there, and the command would change the entries that it covers.
 	if err = call.mount.checkNoNestedMountPoint(path); err == nil && requested.Removes {
 		err = call.mount.checkNoMountPoint(path)

@@ -12,3 +12,6 @@ func (mount *Mount) FindKernelPath(id uint64) (path string, isKnown bool) {
 	}
 	return mount.cache.GetKernelPath(id)
 }
+
+// FindKernelInode is the value of control.Server.FindKernelInode.
+func (mount *Mount) FindKernelInode(path string) uint64 { return mount.cache.FindKernelInode(path) }

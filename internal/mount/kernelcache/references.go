@@ -3,6 +3,7 @@ package kernelcache
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -238,4 +239,16 @@ func (cache *Cache) GetKernelPath(nodeID uint64) (path string, isKnown bool) {
 		path, nodeID = name.Name+"/"+path, name.DirectoryNodeID
 	}
 	return path, true
+}
+
+// FindKernelInode returns the fragment that the kernel was last given for path, which starts at the root, or 0.
+func (cache *Cache) FindKernelInode(path string) uint64 {
+	nodeID := cache.rootNodeID
+	for name := range strings.FieldsFuncSeq(path, func(character rune) bool { return character == '/' }) {
+		nodeID = cache.dentries.getNodeID(Name{DirectoryNodeID: nodeID, Name: name})
+	}
+	if nodeID == cache.rootNodeID {
+		return cache.GetRoot()
+	}
+	return cache.GetFragmentID(nodeID)
 }
