@@ -28,6 +28,16 @@ func BenchmarkCallLatency(b *testing.B) {
 	b.ReportMetric(float64(latencies[len(latencies)/2])/1e3, "p50-µs")
 }
 
+func BenchmarkHandshake(b *testing.B) {
+	p := startPair(b)
+	for b.Loop() {
+		conn := p.dialServer()
+		_, err := conn.Call(b.Context(), serviceEcho)
+		p.requireNoError(err)
+		conn.Close()
+	}
+}
+
 // BenchmarkMessageEcho keeps 64 small messages in flight.
 func BenchmarkMessageEcho(b *testing.B) {
 	p := startPair(b)

@@ -14,6 +14,11 @@ const (
 	// waits for less than targetQueueDelay. The other connections then wait for their mounts, and not in the queue of the node's link.
 	targetQueueDelay = 30 * time.Millisecond
 	maxFlightTime    = 5 * targetQueueDelay
+	// All three times are in addition to the base delay, in which the fastest connection is acknowledged behind an empty queue. The gate
+	// drains its flight to measure that when the limit has fallen by half, at most every minDrainInterval. It repeats that every
+	// maxDrainInterval while the base delay is long.
+	minDrainInterval = 500 * time.Millisecond
+	maxDrainInterval = 3 * time.Second
 	// rateInterval is the time over which both are measured.
 	rateInterval   = 50 * time.Millisecond
 	minFlightLimit = 2 << 20
@@ -89,6 +94,11 @@ type sendGate struct {
 	intervalStart clock.Instant
 	// queueDelay is the shortest wait of a flow for its first acknowledgement since then, up to maxFlightTime.
 	queueDelay, flightTime time.Duration
+	// baseDelay is the least queueDelay, and peakLimit the highest limit, since the latest drain ended at drainTime.
+	baseDelay  time.Duration
+	peakLimit  int64
+	drainTime  clock.Instant
+	isDraining bool
 	// pollTime is that of the previous poll, or the start of the polling.
 	pollTime clock.Instant
 }
@@ -148,10 +158,11 @@ func (gate *sendGate) runPoll() (delay time.Duration, hasWaiters bool) {
 	sampleCount := gate.updateFlows()
 	for {
 		gate.mutex.Lock()
-		isFull := gate.flightBytes >= gate.limit && gate.getTime().Sub(gate.admissionTime) < probeInterval
+		isFull := (gate.isDraining || gate.flightBytes >= gate.limit) && gate.getTime().Sub(gate.admissionTime) < probeInterval
 		if len(gate.waiters) == 0 || isFull {
 			defer gate.mutex.Unlock()
 			gate.isPolling = len(gate.waiters) > 0
+			gate.isDraining = gate.isDraining && gate.isPolling
 			return min(max(time.Duration(sampleCount)*pollDelayPerFlow, minPollDelay), maxPollDelay), gate.isPolling
 		}
 		next := heap.Pop(&gate.waiters).(waiter)
@@ -208,12 +219,18 @@ func (gate *sendGate) updateFlows() (sampleCount int) {
 			delete(gate.flows, sample.sender)
 		}
 	}
-	gate.updateLimitLocked(now)
+	if !gate.isDraining {
+		gate.updateLimitLocked(now)
+	}
 	gate.flightBytes, gate.pollTime = 0, now
 	areAllStalled := now.Sub(gate.progressTime) >= probeInterval
 	for _, current := range gate.flows {
 		current.isStalled = current.isStalled || areAllStalled || gate.deliveredTime.Sub(current.progressTime) > reorderWindow
 		gate.flightBytes += gate.getChargeLocked(current)
+	}
+	if gate.isDraining && gate.flightBytes == 0 {
+		gate.isDraining, gate.drainTime, gate.baseDelay, gate.peakLimit = false, now, maxFlightTime, 0
+		gate.intervalBytes, gate.intervalStart, gate.queueDelay = 0, now, maxFlightTime
 	}
 	return len(samples)
 }
@@ -224,11 +241,16 @@ func (gate *sendGate) updateLimitLocked(now clock.Instant) {
 	if elapsed < rateInterval {
 		return
 	}
-	gate.flightTime = min(max(gate.flightTime+(targetQueueDelay-gate.queueDelay)/2, targetQueueDelay), maxFlightTime)
+	gate.baseDelay = min(gate.baseDelay, gate.queueDelay)
+	gate.flightTime = min(max(gate.flightTime+(gate.baseDelay+targetQueueDelay-gate.queueDelay)/2, targetQueueDelay), maxFlightTime)
 	// The bytes must also last until the next poll, which is late in a process that is short of CPU.
-	measured := int64(float64(gate.intervalBytes) * float64(gate.flightTime+now.Sub(gate.pollTime)) / float64(elapsed))
+	measured := int64(float64(gate.intervalBytes) * float64(gate.baseDelay+gate.flightTime+now.Sub(gate.pollTime)) / float64(elapsed))
 	gate.limit = min(max(measured, gate.limit>>(elapsed/rateInterval), minFlightLimit), maxFlightLimit)
 	gate.intervalBytes, gate.intervalStart, gate.queueDelay = 0, now, maxFlightTime
+	gate.peakLimit = max(gate.peakLimit, gate.limit)
+	sinceDrain := now.Sub(gate.drainTime)
+	gate.isDraining = sinceDrain >= minDrainInterval && gate.limit <= max(gate.peakLimit/2, minFlightLimit) ||
+		sinceDrain >= maxDrainInterval && gate.baseDelay > targetQueueDelay/2
 }
 
 type waiter struct {

@@ -142,13 +142,15 @@ func TestSendGateFillsTheLinkWithAShortQueue(t *testing.T) {
 
 func TestSendGateFillsTheLinkOfBusyMachines(t *testing.T) {
 	const senderCount, replyCount, replyLength, bytesPerSecond = 1000, 16, 128 << 10, 500e6
-	for name, test := range map[string]struct{ pollLateness, maxAckDelay time.Duration }{
+	for name, test := range map[string]struct{ pollLateness, minAckDelay, maxAckDelay time.Duration }{
 		"node": {pollLateness: 60 * time.Millisecond}, "mounts": {maxAckDelay: 100 * time.Millisecond},
+		"mounts that all delay": {minAckDelay: 40 * time.Millisecond, maxAckDelay: 60 * time.Millisecond},
 	} {
 		link := newLinkModel(bytesPerSecond, 25*time.Millisecond)
 		link.pollLateness = test.pollLateness
 		for index := range senderCount {
-			sender := &modelSender{link: link, replyCount: replyCount, replyLength: replyLength, ackDelay: test.maxAckDelay * time.Duration(index*37%100) / 100}
+			ackDelay := test.minAckDelay + (test.maxAckDelay-test.minAckDelay)*time.Duration(index*37%100)/100
+			sender := &modelSender{link: link, replyCount: replyCount, replyLength: replyLength, ackDelay: ackDelay}
 			sender.sendReplies()
 		}
 		linkTime := time.Duration(senderCount * replyCount * replyLength / bytesPerSecond * float64(time.Second))
