@@ -40,6 +40,8 @@ const (
 type Source interface {
 	ReadRange(ctx context.Context, file uint64, extent *pb.Extent, offset uint32, length int, class pb.Class, consume func(position int, data []byte)) error
 	ReadExcerpt(ctx context.Context, file uint64, excerpt *pb.ExtentExcerpt, class pb.Class, consume func(data []byte)) error
+	// QueueRead returns at once, and calls finish once from another goroutine. promote reports that an application waits for the read.
+	QueueRead(ctx context.Context, file uint64, read *pb.ExtentRead, finish func(data []byte, err error)) (promote func())
 }
 
 // Cache is safe for concurrent use.
@@ -90,6 +92,8 @@ type run struct {
 	frames [][]byte
 	err    error
 	done   chan struct{}
+	// promote is that of Source.QueueRead, or nil.
+	promote func()
 
 	referenceCount atomic.Int32
 	// hitCount is the number of reads since the run entered the queue. More than one spares it once.
@@ -125,8 +129,9 @@ func (cached *run) dropReference() {
 }
 
 // isUsableFor reports whether the run exists, and has been fetched or is being fetched with the priority of class.
+// A prefetch gets any priority by its promotion.
 func (cached *run) isUsableFor(class pb.Class) bool {
-	return cached != nil && cached.class <= class || cached.isFetched()
+	return cached != nil && cached.class <= max(class, pb.Class_CLASS_PREFETCH) || cached.isFetched()
 }
 
 // isFetched reports whether the run exists and its fetch has ended.
@@ -148,9 +153,8 @@ func (cached *run) isFetched() bool {
 // A run whose fetch has a lower priority than class is replaced by one for the same bytes. The site joins both
 // fetches and raises the priority of the transfer, and the new one has the timeouts of its class.
 func (cache *Cache) acquireRun(from origin, offset, end uint32, class pb.Class) (cached *run, isNew bool) {
-	key := makeBlockKey(from.extent, offset/blockLength)
 	cache.mutex.RLock()
-	cached = cache.runs[key]
+	cached = cache.runs[makeBlockKey(from.extent, offset/blockLength)]
 	isUsable := cached.isUsableFor(class)
 	if isUsable {
 		cached.referenceCount.Add(1)
@@ -161,6 +165,11 @@ func (cache *Cache) acquireRun(from origin, offset, end uint32, class pb.Class) 
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
+	return cache.acquireRunLocked(from, offset, end, class)
+}
+
+func (cache *Cache) acquireRunLocked(from origin, offset, end uint32, class pb.Class) (cached *run, isNew bool) {
+	key := makeBlockKey(from.extent, offset/blockLength)
 	switch cached = cache.runs[key]; {
 	case cached.isUsableFor(class):
 		cached.referenceCount.Add(1)
@@ -230,6 +239,10 @@ func (cache *Cache) fetchRun(file uint64, added *run) {
 	default:
 		added.err = cache.source.ReadRange(cache.background, file, added.extent, added.offset, added.getLength(), added.class, added.storeBytes)
 	}
+	cache.finishRun(added)
+}
+
+func (cache *Cache) finishRun(added *run) {
 	if added.err != nil {
 		cache.removeRun(added)
 	}

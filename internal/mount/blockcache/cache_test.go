@@ -61,6 +61,18 @@ func (source *testSource) ReadExcerpt(ctx context.Context, file uint64, excerpt 
 	return nil
 }
 
+func (source *testSource) QueueRead(ctx context.Context, file uint64, read *pb.ExtentRead, finish func([]byte, error)) (promote func()) {
+	go func() {
+		data := make([]byte, extentrpc.GetReadLength(read))
+		if read.Excerpt != nil {
+			finish(data, source.ReadExcerpt(ctx, file, read.Excerpt, read.Class, func(part []byte) { copy(data, part) }))
+		} else {
+			finish(data, source.ReadRange(ctx, file, read.Extent, read.FirstBlock*blockLength, len(data), read.Class, func(position int, part []byte) { copy(data[position:], part) }))
+		}
+	}()
+	return func() {}
+}
+
 func buildSlices(extentCount int) (slices []*pb.Slice) {
 	for index := range uint64(extentCount) {
 		slices = append(slices, &pb.Slice{

@@ -96,6 +96,11 @@ func (cache *Cache) AddExcerpt(excerpt *pb.ExtentExcerpt) (isNeeded bool) {
 	added := newExcerptOrigin(excerpt)
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
+	return cache.addExcerptLocked(added)
+}
+
+func (cache *Cache) addExcerptLocked(added origin) (isNeeded bool) {
+	excerpt := added.excerpt
 	for _, blocks := range block.ListCoveringRanges(excerpt.Bounds) {
 		for index := blocks.First; index < blocks.End; index++ {
 			isNeeded = isNeeded || cache.runs[makeBlockKey(excerpt.Source, index)] == nil
@@ -105,10 +110,4 @@ func (cache *Cache) AddExcerpt(excerpt *pb.ExtentExcerpt) (isNeeded bool) {
 		cache.excerpts.addExcerpt(added)
 	}
 	return isNeeded
-}
-
-// LoadExcerpt is Load for an excerpt.
-func (cache *Cache) LoadExcerpt(file uint64, excerpt *pb.ExtentExcerpt, class pb.Class) {
-	from := newExcerptOrigin(excerpt)
-	cache.loadRuns(file, from, 0, from.extent.Length, class)
 }

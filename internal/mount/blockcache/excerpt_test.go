@@ -3,6 +3,7 @@ package blockcache
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -34,30 +35,36 @@ func TestReadsWithinAnExcerptFetchNothingElse(t *testing.T) {
 	}
 }
 
-// stalledSource answers only demand reads until release is closed.
+// stalledSource answers a queued read only after its promotion, or once release is closed.
 type stalledSource struct {
 	*testSource
 	release chan struct{}
 }
 
-func (source stalledSource) ReadRange(ctx context.Context, file uint64, read *pb.Extent, offset uint32, length int, class pb.Class, consume func(int, []byte)) error {
-	if class != pb.Class_CLASS_DEMAND {
-		<-source.release
-	}
-	return source.testSource.ReadRange(ctx, file, read, offset, length, class, consume)
+func (source stalledSource) QueueRead(ctx context.Context, file uint64, read *pb.ExtentRead, finish func([]byte, error)) (promote func()) {
+	promoted := make(chan struct{})
+	go func() {
+		select {
+		case <-source.release:
+		case <-promoted:
+		}
+		source.testSource.QueueRead(ctx, file, read, finish)
+	}()
+	return sync.OnceFunc(func() { close(promoted) })
 }
 
 func TestReadDoesNotWaitForALoadOfLowerPriority(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source, slice := stalledSource{newTestSource(), make(chan struct{})}, buildSlices(1)[0]
-		defer close(source.release)
-		cache := New(t.Context(), source, 16<<20)
-		go cache.Load(0, slice, pb.Class_CLASS_PREFETCH)
-		synctest.Wait()
-		output := make([]byte, 1)
-		_, err := cache.Read(t.Context(), 0, []*pb.Slice{{Extent: slice.Extent, ExtentOffset: 100_000, Length: 1}}, output, 0, nil)
-		if err != nil || output[0] != source.content[100_000] || source.readBytes.Load() != maxRunLength {
-			t.Errorf("the read gave %v and the error %v after fetches of %d bytes, expected one whole run", output, err, source.readBytes.Load())
-		}
-	})
+	for _, class := range []pb.Class{pb.Class_CLASS_PREFETCH, pb.Class_CLASS_SPECULATIVE} {
+		synctest.Test(t, func(t *testing.T) {
+			source, slice := stalledSource{newTestSource(), make(chan struct{})}, buildSlices(1)[0]
+			defer close(source.release)
+			cache := New(t.Context(), source, 16<<20)
+			cache.NewLoadGroup(0).AddSlice(slice, class)
+			output := make([]byte, 1)
+			_, err := cache.Read(t.Context(), 0, []*pb.Slice{{Extent: slice.Extent, ExtentOffset: 100_000, Length: 1}}, output, 0, nil)
+			if err != nil || output[0] != source.content[100_000] || source.readBytes.Load() != maxRunLength {
+				t.Errorf("the read gave %v and the error %v after fetches of %d bytes, expected one whole run", output, err, source.readBytes.Load())
+			}
+		})
+	}
 }

@@ -95,7 +95,9 @@ func (current piece) waitForBytes(ctx context.Context, isMiss *bool) error {
 	select {
 	case <-source.done:
 	default:
-		*isMiss = true
+		if *isMiss = true; source.promote != nil {
+			source.promote()
+		}
 		select {
 		case <-source.done:
 		case <-ctx.Done():

@@ -1,8 +1,6 @@
 package blockcache
 
 import (
-	"sync"
-
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -32,26 +30,4 @@ func (cache *Cache) ReadAhead(file uint64, slices []*pb.Slice, isLongStream bool
 			}()
 		}
 	}
-}
-
-// Load fetches the blocks of slice that are neither cached nor on their way. The read that needs them reports a failure.
-func (cache *Cache) Load(file uint64, slice *pb.Slice, class pb.Class) {
-	cache.loadRuns(file, origin{extent: slice.Extent}, slice.ExtentOffset, min(slice.ExtentOffset+slice.Length, slice.Extent.Length), class)
-}
-
-func (cache *Cache) loadRuns(file uint64, from origin, offset, end uint32, class pb.Class) {
-	var fetches sync.WaitGroup
-	for offset < end {
-		source, isNew := cache.acquireRun(from, offset, end, class)
-		if offset = source.end; isNew {
-			source.pool = cache.loadFrames // Others use it only after the fetch has dropped its reference.
-		}
-		switch source.dropReference(); {
-		case isNew && offset < end:
-			fetches.Go(func() { cache.fetchRun(file, source) })
-		case isNew:
-			cache.fetchRun(file, source)
-		}
-	}
-	fetches.Wait()
 }

@@ -104,8 +104,8 @@ func ConnectAsNode(config *cluster.Config, credentials *pki.Credentials, logger 
 	})
 	connection.extents = extentclient.NewClient(extentclient.ClientConfig{
 		Site: identity.Site, ShardCount: config.ShardCount, LAN: connection,
-		FollowsRedirects: true,
-		Shards:           extentclient.NewShardMap(connection.watcher, func() { connection.broadcastFrame(transport.ServiceSiteMap, nil) }),
+		FollowsRedirects: true, IsFormatActive: connection.watcher.IsFormatActive,
+		Shards: extentclient.NewShardMap(connection.watcher, func() { connection.broadcastFrame(transport.ServiceSiteMap, nil) }),
 	})
 	connection.endpoint.HandleMessages(transport.ServiceShard, pki.RoleNode, connection.receiveMessage)
 	connection.endpoint.HandleMessages(transport.ServiceSiteMap, pki.RoleNode, connection.receiveSiteUpdate)

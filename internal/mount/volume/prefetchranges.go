@@ -17,32 +17,54 @@ import (
 
 const (
 	// minExcerptGap is the shortest distance between two ranges of an excerpt. It bounds their number.
-	minExcerptGap = 2 << 10
+	minExcerptGap = 512
 	// An excerpt replaces its blocks only if it saves 1/minExcerptSavingDivisor of them, because it serves no other read.
 	minExcerptSavingDivisor = 4
 )
 
 // LoadRanges counts the bytes that cross the WAN only without load.IsForMount.
 func (source prefetchSource) LoadRanges(ctx context.Context, load prefetch.RangeLoad, class pb.Class) int64 {
+	excerpts, wholeBlocks := listRangeReads(load)
+	if load.IsForMount {
+		loads := source.volume.blocks.NewLoadGroup(load.File.Id)
+		for _, excerpt := range excerpts {
+			loads.AddExcerpt(excerpt, source.getReadClass(load, excerpt.Source, class))
+		}
+		for _, slice := range wholeBlocks {
+			loads.AddSlice(slice, source.getReadClass(load, slice.Extent, class))
+		}
+		loads.Wait(ctx)
+		return 0
+	}
 	var wanBytes atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(maxBackgroundConcurrency)
+	for _, excerpt := range excerpts {
+		group.Go(func() error { return source.warmExcerpt(ctx, load, excerpt, class, &wanBytes) })
+	}
+	for _, slice := range wholeBlocks {
+		group.Go(func() error { return source.warmSlice(ctx, load, slice, class, &wanBytes) })
+	}
+	_ = group.Wait()
+	return wanBytes.Load()
+}
+
+// listRangeReads divides the ranges of load into excerpts and slices of whole blocks.
+func listRangeReads(load prefetch.RangeLoad) (excerpts []*pb.ExtentExcerpt, wholeBlocks []*pb.Slice) {
 	for _, span := range listSpans(load.File.Slices, load.Ranges) {
 		covering, coveringLength := block.ListCoveringRanges(span.Bounds), int64(0)
 		for _, blocks := range covering {
 			coveringLength += blocks.GetLength(span.Source.Length)
 		}
-		if load.IsExact && int64(block.DeriveExtent(span).Length) <= coveringLength-coveringLength/minExcerptSavingDivisor {
-			group.Go(func() error { return source.loadExcerpt(ctx, load, span, class, &wanBytes) })
+		if load.IsExact && int64(block.GetExcerptLength(span)) <= coveringLength-coveringLength/minExcerptSavingDivisor {
+			excerpts = append(excerpts, span)
 			continue
 		}
 		for _, blocks := range covering {
-			slice := &pb.Slice{Extent: span.Source, ExtentOffset: uint32(blocks.GetOffset()), Length: uint32(blocks.GetLength(span.Source.Length))}
-			group.Go(func() error { return source.loadSlice(ctx, load, slice, class, &wanBytes) })
+			wholeBlocks = append(wholeBlocks, &pb.Slice{Extent: span.Source, ExtentOffset: uint32(blocks.GetOffset()), Length: uint32(blocks.GetLength(span.Source.Length))})
 		}
 	}
-	_ = group.Wait()
-	return wanBytes.Load()
+	return excerpts, wholeBlocks
 }
 
 // getReadClass returns the class in which to read extent into the mount. At the own site, that only selects the shorter timeouts.
@@ -57,12 +79,8 @@ func (source prefetchSource) getReadClass(load prefetch.RangeLoad, extent *pb.Ex
 	}
 }
 
-func (source prefetchSource) loadSlice(ctx context.Context, load prefetch.RangeLoad, slice *pb.Slice, class pb.Class, wanBytes *atomic.Int64) (err error) {
+func (source prefetchSource) warmSlice(ctx context.Context, load prefetch.RangeLoad, slice *pb.Slice, class pb.Class, wanBytes *atomic.Int64) (err error) {
 	volume, file := source.volume, load.File.Id
-	if load.IsForMount {
-		volume.blocks.Load(file, slice, source.getReadClass(load, slice.Extent, class))
-		return nil
-	}
 	var byteCount int64
 	if extents := volume.config.Connection.GetExtentClient(); load.IsBulk {
 		byteCount, err = extents.WarmInBulk(volume.countTraffic(ctx, file), slice.Extent, slice.ExtentOffset, slice.Length)
@@ -73,13 +91,9 @@ func (source prefetchSource) loadSlice(ctx context.Context, load prefetch.RangeL
 	return err
 }
 
-func (source prefetchSource) loadExcerpt(ctx context.Context, load prefetch.RangeLoad, excerpt *pb.ExtentExcerpt, class pb.Class, wanBytes *atomic.Int64) error {
+func (source prefetchSource) warmExcerpt(ctx context.Context, load prefetch.RangeLoad, excerpt *pb.ExtentExcerpt, class pb.Class, wanBytes *atomic.Int64) error {
 	volume, file := source.volume, load.File.Id
 	if !volume.blocks.AddExcerpt(excerpt) {
-		return nil
-	}
-	if load.IsForMount {
-		volume.blocks.LoadExcerpt(file, excerpt, source.getReadClass(load, excerpt.Source, class))
 		return nil
 	}
 	byteCount, err := volume.config.Connection.GetExtentClient().WarmExcerpt(volume.countTraffic(ctx, file), excerpt, class)

@@ -42,6 +42,10 @@ func (source extentSource) ReadExcerpt(ctx context.Context, file uint64, excerpt
 	return source.volume.config.Connection.GetExtentClient().ReadExcerpt(source.getContext(ctx, file, excerpt.Source), excerpt, class, consume)
 }
 
+func (source extentSource) QueueRead(ctx context.Context, file uint64, read *pb.ExtentRead, finish func([]byte, error)) (promote func()) {
+	return source.volume.config.Connection.GetExtentClient().QueueRead(source.getContext(ctx, file, read.Extent), read, finish)
+}
+
 func (source extentSource) getContext(ctx context.Context, file uint64, extent *pb.Extent) context.Context {
 	if extent.Site != source.volume.GetSite() {
 		return source.volume.countTraffic(ctx, file)

@@ -22,13 +22,20 @@ func IterateRanges(bounds []uint32) iter.Seq2[uint32, uint32] {
 	}
 }
 
+// GetExcerptLength returns the sum of the lengths of the ranges of excerpt.
+func GetExcerptLength(excerpt *pb.ExtentExcerpt) (length uint32) {
+	for start, end := range IterateRanges(excerpt.Bounds) {
+		length += end - start
+	}
+	return length
+}
+
 // DeriveExtent returns the extent whose content is the concatenated ranges of excerpt. Its ID is a cryptographic hash of
 // the source's ID and length and the bounds, so it denotes immutable bytes too, and no mount can choose it to be that of other bytes.
 func DeriveExtent(excerpt *pb.ExtentExcerpt) *pb.Extent {
-	derived, key := &pb.Extent{Site: excerpt.Source.Site}, GetID(excerpt.Source).AppendKey([]byte("excerpt"))
+	derived, key := &pb.Extent{Site: excerpt.Source.Site, Length: GetExcerptLength(excerpt)}, GetID(excerpt.Source).AppendKey([]byte("excerpt"))
 	key = binary.BigEndian.AppendUint32(key, excerpt.Source.Length)
 	for start, end := range IterateRanges(excerpt.Bounds) {
-		derived.Length += end - start
 		key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(key, start), end)
 	}
 	digest := sha256.Sum256(key)

@@ -24,6 +24,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ExtentReadState int32
+
+const (
+	ExtentReadState_EXTENT_READ_STATE_DONE    ExtentReadState = 0
+	ExtentReadState_EXTENT_READ_STATE_PENDING ExtentReadState = 1
+	// A single read gets the error.
+	ExtentReadState_EXTENT_READ_STATE_FAILED ExtentReadState = 2
+)
+
+// Enum value maps for ExtentReadState.
+var (
+	ExtentReadState_name = map[int32]string{
+		0: "EXTENT_READ_STATE_DONE",
+		1: "EXTENT_READ_STATE_PENDING",
+		2: "EXTENT_READ_STATE_FAILED",
+	}
+	ExtentReadState_value = map[string]int32{
+		"EXTENT_READ_STATE_DONE":    0,
+		"EXTENT_READ_STATE_PENDING": 1,
+		"EXTENT_READ_STATE_FAILED":  2,
+	}
+)
+
+func (x ExtentReadState) Enum() *ExtentReadState {
+	p := new(ExtentReadState)
+	*p = x
+	return p
+}
+
+func (x ExtentReadState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ExtentReadState) Descriptor() protoreflect.EnumDescriptor {
+	return file_extent_proto_enumTypes[0].Descriptor()
+}
+
+func (ExtentReadState) Type() protoreflect.EnumType {
+	return &file_extent_proto_enumTypes[0]
+}
+
+func (x ExtentReadState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ExtentReadState.Descriptor instead.
+func (ExtentReadState) EnumDescriptor() ([]byte, []int) {
+	return file_extent_proto_rawDescGZIP(), []int{0}
+}
+
 type ExtentCode int32
 
 const (
@@ -78,11 +128,11 @@ func (x ExtentCode) String() string {
 }
 
 func (ExtentCode) Descriptor() protoreflect.EnumDescriptor {
-	return file_extent_proto_enumTypes[0].Descriptor()
+	return file_extent_proto_enumTypes[1].Descriptor()
 }
 
 func (ExtentCode) Type() protoreflect.EnumType {
-	return &file_extent_proto_enumTypes[0]
+	return &file_extent_proto_enumTypes[1]
 }
 
 func (x ExtentCode) Number() protoreflect.EnumNumber {
@@ -91,7 +141,7 @@ func (x ExtentCode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExtentCode.Descriptor instead.
 func (ExtentCode) EnumDescriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{0}
+	return file_extent_proto_rawDescGZIP(), []int{1}
 }
 
 // CacheQueue is the eviction queue of a CacheChunk.
@@ -141,11 +191,11 @@ func (x CacheQueue) String() string {
 }
 
 func (CacheQueue) Descriptor() protoreflect.EnumDescriptor {
-	return file_extent_proto_enumTypes[1].Descriptor()
+	return file_extent_proto_enumTypes[2].Descriptor()
 }
 
 func (CacheQueue) Type() protoreflect.EnumType {
-	return &file_extent_proto_enumTypes[1]
+	return &file_extent_proto_enumTypes[2]
 }
 
 func (x CacheQueue) Number() protoreflect.EnumNumber {
@@ -154,7 +204,7 @@ func (x CacheQueue) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CacheQueue.Descriptor instead.
 func (CacheQueue) EnumDescriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{1}
+	return file_extent_proto_rawDescGZIP(), []int{2}
 }
 
 // An ExtentRequest without a kind is a ping.
@@ -165,6 +215,7 @@ type ExtentRequest struct {
 	//	*ExtentRequest_Put
 	//	*ExtentRequest_Read
 	//	*ExtentRequest_Warm
+	//	*ExtentRequest_ReadBatch
 	//	*ExtentRequest_Touch
 	//	*ExtentRequest_Inspect
 	//	*ExtentRequest_ListLogs
@@ -240,6 +291,15 @@ func (x *ExtentRequest) GetWarm() *ExtentRead {
 	if x != nil {
 		if x, ok := x.Kind.(*ExtentRequest_Warm); ok {
 			return x.Warm
+		}
+	}
+	return nil
+}
+
+func (x *ExtentRequest) GetReadBatch() *ExtentReadBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*ExtentRequest_ReadBatch); ok {
+			return x.ReadBatch
 		}
 	}
 	return nil
@@ -339,6 +399,11 @@ type ExtentRequest_Warm struct {
 	Warm *ExtentRead `protobuf:"bytes,3,opt,name=warm,proto3,oneof"`
 }
 
+type ExtentRequest_ReadBatch struct {
+	// This one needs format 5.
+	ReadBatch *ExtentReadBatch `protobuf:"bytes,11,opt,name=read_batch,json=readBatch,proto3,oneof"`
+}
+
 type ExtentRequest_Touch struct {
 	// Only nodes of the same site may send this.
 	Touch *ExtentBatch `protobuf:"bytes,4,opt,name=touch,proto3,oneof"`
@@ -375,6 +440,8 @@ func (*ExtentRequest_Put) isExtentRequest_Kind() {}
 func (*ExtentRequest_Read) isExtentRequest_Kind() {}
 
 func (*ExtentRequest_Warm) isExtentRequest_Kind() {}
+
+func (*ExtentRequest_ReadBatch) isExtentRequest_Kind() {}
 
 func (*ExtentRequest_Touch) isExtentRequest_Kind() {}
 
@@ -671,6 +738,70 @@ func (x *ExtentRead) GetIsRedirected() bool {
 	return false
 }
 
+// ExtentReadBatch may go to any node of the site, which gets the blocks that it lacks from the node that a client asks first.
+// The node answers shortly after it has the blocks of one read, and continues the other reads.
+type ExtentReadBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Reads []*ExtentRead          `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
+	// Without waits, the node also answers if it has no blocks yet, unless the reads are popular.
+	Waits bool `protobuf:"varint,2,opt,name=waits,proto3" json:"waits,omitempty"`
+	// is_repeated states that the sender has got EXTENT_READ_STATE_PENDING for these reads.
+	IsRepeated    bool `protobuf:"varint,3,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtentReadBatch) Reset() {
+	*x = ExtentReadBatch{}
+	mi := &file_extent_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtentReadBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtentReadBatch) ProtoMessage() {}
+
+func (x *ExtentReadBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_extent_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtentReadBatch.ProtoReflect.Descriptor instead.
+func (*ExtentReadBatch) Descriptor() ([]byte, []int) {
+	return file_extent_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ExtentReadBatch) GetReads() []*ExtentRead {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *ExtentReadBatch) GetWaits() bool {
+	if x != nil {
+		return x.Waits
+	}
+	return false
+}
+
+func (x *ExtentReadBatch) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
+}
+
 // ExtentExcerpt is some byte ranges of a stored extent. Their concatenation is transferred and cached as an extent of its own.
 type ExtentExcerpt struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -683,7 +814,7 @@ type ExtentExcerpt struct {
 
 func (x *ExtentExcerpt) Reset() {
 	*x = ExtentExcerpt{}
-	mi := &file_extent_proto_msgTypes[4]
+	mi := &file_extent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +826,7 @@ func (x *ExtentExcerpt) String() string {
 func (*ExtentExcerpt) ProtoMessage() {}
 
 func (x *ExtentExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[4]
+	mi := &file_extent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +839,7 @@ func (x *ExtentExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentExcerpt.ProtoReflect.Descriptor instead.
 func (*ExtentExcerpt) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{4}
+	return file_extent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExtentExcerpt) GetSource() *Extent {
@@ -735,7 +866,7 @@ type ExtentBatch struct {
 
 func (x *ExtentBatch) Reset() {
 	*x = ExtentBatch{}
-	mi := &file_extent_proto_msgTypes[5]
+	mi := &file_extent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +878,7 @@ func (x *ExtentBatch) String() string {
 func (*ExtentBatch) ProtoMessage() {}
 
 func (x *ExtentBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[5]
+	mi := &file_extent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +891,7 @@ func (x *ExtentBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBatch.ProtoReflect.Descriptor instead.
 func (*ExtentBatch) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{5}
+	return file_extent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExtentBatch) GetClaims() []*ExtentClaim {
@@ -782,7 +913,7 @@ type ExtentListLogs struct {
 
 func (x *ExtentListLogs) Reset() {
 	*x = ExtentListLogs{}
-	mi := &file_extent_proto_msgTypes[6]
+	mi := &file_extent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +925,7 @@ func (x *ExtentListLogs) String() string {
 func (*ExtentListLogs) ProtoMessage() {}
 
 func (x *ExtentListLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[6]
+	mi := &file_extent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +938,7 @@ func (x *ExtentListLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentListLogs.ProtoReflect.Descriptor instead.
 func (*ExtentListLogs) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{6}
+	return file_extent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExtentListLogs) GetCursors() []*ExtentLogCursor {
@@ -837,7 +968,7 @@ type ExtentLogCursor struct {
 
 func (x *ExtentLogCursor) Reset() {
 	*x = ExtentLogCursor{}
-	mi := &file_extent_proto_msgTypes[7]
+	mi := &file_extent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +980,7 @@ func (x *ExtentLogCursor) String() string {
 func (*ExtentLogCursor) ProtoMessage() {}
 
 func (x *ExtentLogCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[7]
+	mi := &file_extent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +993,7 @@ func (x *ExtentLogCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentLogCursor.ProtoReflect.Descriptor instead.
 func (*ExtentLogCursor) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{7}
+	return file_extent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExtentLogCursor) GetGroup() uint32 {
@@ -906,7 +1037,7 @@ type ExtentLogPage struct {
 
 func (x *ExtentLogPage) Reset() {
 	*x = ExtentLogPage{}
-	mi := &file_extent_proto_msgTypes[8]
+	mi := &file_extent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1049,7 @@ func (x *ExtentLogPage) String() string {
 func (*ExtentLogPage) ProtoMessage() {}
 
 func (x *ExtentLogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[8]
+	mi := &file_extent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1062,7 @@ func (x *ExtentLogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentLogPage.ProtoReflect.Descriptor instead.
 func (*ExtentLogPage) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{8}
+	return file_extent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExtentLogPage) GetClaims() []*ExtentClaim {
@@ -1007,7 +1138,12 @@ type ExtentResponse struct {
 	IsCompressed bool `protobuf:"varint,130,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
 	// redirect_node, in the answer to a read, replaces the blocks. So many clients read them that this node should serve some.
 	RedirectNode uint32 `protobuf:"varint,131,opt,name=redirect_node,json=redirectNode,proto3" json:"redirect_node,omitempty"`
-	// checksums and data answer read and read_stored.
+	// is_popular, in the answer to a read or read_batch, states that many clients have lately asked the node for most of these bytes.
+	IsPopular bool `protobuf:"varint,132,opt,name=is_popular,json=isPopular,proto3" json:"is_popular,omitempty"`
+	// read_states and read_wan_bytes answer read_batch, with one value per read.
+	ReadStates   []ExtentReadState `protobuf:"varint,133,rep,packed,name=read_states,json=readStates,proto3,enum=roamfs.ExtentReadState" json:"read_states,omitempty"`
+	ReadWanBytes []int64           `protobuf:"varint,134,rep,packed,name=read_wan_bytes,json=readWanBytes,proto3" json:"read_wan_bytes,omitempty"`
+	// checksums and data answer read and read_stored. For read_batch, they are concatenated over the reads that are done.
 	Checksums     []uint32 `protobuf:"fixed32,14,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	Data          []byte   `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1016,7 +1152,7 @@ type ExtentResponse struct {
 
 func (x *ExtentResponse) Reset() {
 	*x = ExtentResponse{}
-	mi := &file_extent_proto_msgTypes[9]
+	mi := &file_extent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1164,7 @@ func (x *ExtentResponse) String() string {
 func (*ExtentResponse) ProtoMessage() {}
 
 func (x *ExtentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[9]
+	mi := &file_extent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1177,7 @@ func (x *ExtentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentResponse.ProtoReflect.Descriptor instead.
 func (*ExtentResponse) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{9}
+	return file_extent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExtentResponse) GetCode() ExtentCode {
@@ -1135,6 +1271,27 @@ func (x *ExtentResponse) GetRedirectNode() uint32 {
 	return 0
 }
 
+func (x *ExtentResponse) GetIsPopular() bool {
+	if x != nil {
+		return x.IsPopular
+	}
+	return false
+}
+
+func (x *ExtentResponse) GetReadStates() []ExtentReadState {
+	if x != nil {
+		return x.ReadStates
+	}
+	return nil
+}
+
+func (x *ExtentResponse) GetReadWanBytes() []int64 {
+	if x != nil {
+		return x.ReadWanBytes
+	}
+	return nil
+}
+
 func (x *ExtentResponse) GetChecksums() []uint32 {
 	if x != nil {
 		return x.Checksums
@@ -1162,7 +1319,7 @@ type ExtentRecordHeader struct {
 
 func (x *ExtentRecordHeader) Reset() {
 	*x = ExtentRecordHeader{}
-	mi := &file_extent_proto_msgTypes[10]
+	mi := &file_extent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1331,7 @@ func (x *ExtentRecordHeader) String() string {
 func (*ExtentRecordHeader) ProtoMessage() {}
 
 func (x *ExtentRecordHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[10]
+	mi := &file_extent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1344,7 @@ func (x *ExtentRecordHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentRecordHeader.ProtoReflect.Descriptor instead.
 func (*ExtentRecordHeader) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{10}
+	return file_extent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExtentRecordHeader) GetClaim() *ExtentClaim {
@@ -1233,7 +1390,7 @@ type ExtentReplica struct {
 
 func (x *ExtentReplica) Reset() {
 	*x = ExtentReplica{}
-	mi := &file_extent_proto_msgTypes[11]
+	mi := &file_extent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1402,7 @@ func (x *ExtentReplica) String() string {
 func (*ExtentReplica) ProtoMessage() {}
 
 func (x *ExtentReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[11]
+	mi := &file_extent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1415,7 @@ func (x *ExtentReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentReplica.ProtoReflect.Descriptor instead.
 func (*ExtentReplica) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{11}
+	return file_extent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExtentReplica) GetClaim() *ExtentClaim {
@@ -1335,7 +1492,7 @@ type ExtentLogEntry struct {
 
 func (x *ExtentLogEntry) Reset() {
 	*x = ExtentLogEntry{}
-	mi := &file_extent_proto_msgTypes[12]
+	mi := &file_extent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1504,7 @@ func (x *ExtentLogEntry) String() string {
 func (*ExtentLogEntry) ProtoMessage() {}
 
 func (x *ExtentLogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[12]
+	mi := &file_extent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1517,7 @@ func (x *ExtentLogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentLogEntry.ProtoReflect.Descriptor instead.
 func (*ExtentLogEntry) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{12}
+	return file_extent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExtentLogEntry) GetClaim() *ExtentClaim {
@@ -1398,7 +1555,7 @@ type ExtentStoreState struct {
 
 func (x *ExtentStoreState) Reset() {
 	*x = ExtentStoreState{}
-	mi := &file_extent_proto_msgTypes[13]
+	mi := &file_extent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1567,7 @@ func (x *ExtentStoreState) String() string {
 func (*ExtentStoreState) ProtoMessage() {}
 
 func (x *ExtentStoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[13]
+	mi := &file_extent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1580,7 @@ func (x *ExtentStoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentStoreState.ProtoReflect.Descriptor instead.
 func (*ExtentStoreState) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{13}
+	return file_extent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExtentStoreState) GetLastSegment() uint64 {
@@ -1492,7 +1649,7 @@ type ExtentDisks struct {
 
 func (x *ExtentDisks) Reset() {
 	*x = ExtentDisks{}
-	mi := &file_extent_proto_msgTypes[14]
+	mi := &file_extent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1661,7 @@ func (x *ExtentDisks) String() string {
 func (*ExtentDisks) ProtoMessage() {}
 
 func (x *ExtentDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[14]
+	mi := &file_extent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1674,7 @@ func (x *ExtentDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentDisks.ProtoReflect.Descriptor instead.
 func (*ExtentDisks) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{14}
+	return file_extent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExtentDisks) GetDisks() map[uint32]*ExtentDisk {
@@ -1538,7 +1695,7 @@ type ExtentDisk struct {
 
 func (x *ExtentDisk) Reset() {
 	*x = ExtentDisk{}
-	mi := &file_extent_proto_msgTypes[15]
+	mi := &file_extent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1707,7 @@ func (x *ExtentDisk) String() string {
 func (*ExtentDisk) ProtoMessage() {}
 
 func (x *ExtentDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[15]
+	mi := &file_extent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1720,7 @@ func (x *ExtentDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentDisk.ProtoReflect.Descriptor instead.
 func (*ExtentDisk) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{15}
+	return file_extent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExtentDisk) GetDirectory() string {
@@ -1595,7 +1752,7 @@ type ExtentStoreIdentity struct {
 
 func (x *ExtentStoreIdentity) Reset() {
 	*x = ExtentStoreIdentity{}
-	mi := &file_extent_proto_msgTypes[16]
+	mi := &file_extent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1764,7 @@ func (x *ExtentStoreIdentity) String() string {
 func (*ExtentStoreIdentity) ProtoMessage() {}
 
 func (x *ExtentStoreIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[16]
+	mi := &file_extent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1777,7 @@ func (x *ExtentStoreIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentStoreIdentity.ProtoReflect.Descriptor instead.
 func (*ExtentStoreIdentity) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{16}
+	return file_extent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExtentStoreIdentity) GetFormatVersion() uint32 {
@@ -1663,7 +1820,7 @@ type ExtentCatchUps struct {
 
 func (x *ExtentCatchUps) Reset() {
 	*x = ExtentCatchUps{}
-	mi := &file_extent_proto_msgTypes[17]
+	mi := &file_extent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1832,7 @@ func (x *ExtentCatchUps) String() string {
 func (*ExtentCatchUps) ProtoMessage() {}
 
 func (x *ExtentCatchUps) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[17]
+	mi := &file_extent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1845,7 @@ func (x *ExtentCatchUps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentCatchUps.ProtoReflect.Descriptor instead.
 func (*ExtentCatchUps) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{17}
+	return file_extent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExtentCatchUps) GetDiskIncarnation() uint64 {
@@ -1727,7 +1884,7 @@ type CacheChunk struct {
 
 func (x *CacheChunk) Reset() {
 	*x = CacheChunk{}
-	mi := &file_extent_proto_msgTypes[18]
+	mi := &file_extent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1896,7 @@ func (x *CacheChunk) String() string {
 func (*CacheChunk) ProtoMessage() {}
 
 func (x *CacheChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[18]
+	mi := &file_extent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1909,7 @@ func (x *CacheChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheChunk.ProtoReflect.Descriptor instead.
 func (*CacheChunk) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{18}
+	return file_extent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CacheChunk) GetPosition() uint64 {
@@ -1831,7 +1988,7 @@ type CacheState struct {
 
 func (x *CacheState) Reset() {
 	*x = CacheState{}
-	mi := &file_extent_proto_msgTypes[19]
+	mi := &file_extent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2000,7 @@ func (x *CacheState) String() string {
 func (*CacheState) ProtoMessage() {}
 
 func (x *CacheState) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[19]
+	mi := &file_extent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2013,7 @@ func (x *CacheState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheState.ProtoReflect.Descriptor instead.
 func (*CacheState) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{19}
+	return file_extent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CacheState) GetEndPosition() uint64 {
@@ -1891,7 +2048,7 @@ type CacheRecord struct {
 
 func (x *CacheRecord) Reset() {
 	*x = CacheRecord{}
-	mi := &file_extent_proto_msgTypes[20]
+	mi := &file_extent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2060,7 @@ func (x *CacheRecord) String() string {
 func (*CacheRecord) ProtoMessage() {}
 
 func (x *CacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[20]
+	mi := &file_extent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2073,7 @@ func (x *CacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheRecord.ProtoReflect.Descriptor instead.
 func (*CacheRecord) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{20}
+	return file_extent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CacheRecord) GetFragment() uint64 {
@@ -1943,7 +2100,7 @@ type CacheRecords struct {
 
 func (x *CacheRecords) Reset() {
 	*x = CacheRecords{}
-	mi := &file_extent_proto_msgTypes[21]
+	mi := &file_extent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2112,7 @@ func (x *CacheRecords) String() string {
 func (*CacheRecords) ProtoMessage() {}
 
 func (x *CacheRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[21]
+	mi := &file_extent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2125,7 @@ func (x *CacheRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheRecords.ProtoReflect.Descriptor instead.
 func (*CacheRecords) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{21}
+	return file_extent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CacheRecords) GetRecords() []*CacheRecord {
@@ -1982,11 +2139,13 @@ var File_extent_proto protoreflect.FileDescriptor
 
 const file_extent_proto_rawDesc = "" +
 	"\n" +
-	"\fextent.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\"\xd4\x04\n" +
+	"\fextent.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\"\x8e\x05\n" +
 	"\rExtentRequest\x12%\n" +
 	"\x03put\x18\x01 \x01(\v2\x11.roamfs.ExtentPutH\x00R\x03put\x12(\n" +
 	"\x04read\x18\x02 \x01(\v2\x12.roamfs.ExtentReadH\x00R\x04read\x12(\n" +
-	"\x04warm\x18\x03 \x01(\v2\x12.roamfs.ExtentReadH\x00R\x04warm\x12+\n" +
+	"\x04warm\x18\x03 \x01(\v2\x12.roamfs.ExtentReadH\x00R\x04warm\x128\n" +
+	"\n" +
+	"read_batch\x18\v \x01(\v2\x17.roamfs.ExtentReadBatchH\x00R\treadBatch\x12+\n" +
 	"\x05touch\x18\x04 \x01(\v2\x13.roamfs.ExtentBatchH\x00R\x05touch\x12/\n" +
 	"\ainspect\x18\x05 \x01(\v2\x13.roamfs.ExtentBatchH\x00R\ainspect\x125\n" +
 	"\tlist_logs\x18\x06 \x01(\v2\x16.roamfs.ExtentListLogsH\x00R\blistLogs\x12;\n" +
@@ -2026,7 +2185,12 @@ const file_extent_proto_rawDesc = "" +
 	"\aexcerpt\x18\x82\x01 \x01(\v2\x15.roamfs.ExtentExcerptR\aexcerpt\x12\x1c\n" +
 	"\tis_likely\x18\x83\x01 \x01(\bR\bisLikely\x12*\n" +
 	"\x10accepts_redirect\x18\x84\x01 \x01(\bR\x0facceptsRedirect\x12$\n" +
-	"\ris_redirected\x18\x85\x01 \x01(\bR\fisRedirected\"O\n" +
+	"\ris_redirected\x18\x85\x01 \x01(\bR\fisRedirected\"r\n" +
+	"\x0fExtentReadBatch\x12(\n" +
+	"\x05reads\x18\x01 \x03(\v2\x12.roamfs.ExtentReadR\x05reads\x12\x14\n" +
+	"\x05waits\x18\x02 \x01(\bR\x05waits\x12\x1f\n" +
+	"\vis_repeated\x18\x03 \x01(\bR\n" +
+	"isRepeated\"O\n" +
 	"\rExtentExcerpt\x12&\n" +
 	"\x06source\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06source\x12\x16\n" +
 	"\x06bounds\x18\x02 \x03(\rR\x06bounds\":\n" +
@@ -2051,7 +2215,7 @@ const file_extent_proto_rawDesc = "" +
 	"\x10has_unread_disks\x18\a \x01(\bR\x0ehasUnreadDisks\x1aA\n" +
 	"\x13CopiedVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa3\x05\n" +
 	"\x0eExtentResponse\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.roamfs.ExtentCodeR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x129\n" +
@@ -2071,7 +2235,12 @@ const file_extent_proto_rawDesc = "" +
 	" \x01(\bR\tisRefused\x12&\n" +
 	"\x0fis_disk_offline\x18\v \x01(\bR\risDiskOffline\x12$\n" +
 	"\ris_compressed\x18\x82\x01 \x01(\bR\fisCompressed\x12$\n" +
-	"\rredirect_node\x18\x83\x01 \x01(\rR\fredirectNode\x12\x1c\n" +
+	"\rredirect_node\x18\x83\x01 \x01(\rR\fredirectNode\x12\x1e\n" +
+	"\n" +
+	"is_popular\x18\x84\x01 \x01(\bR\tisPopular\x129\n" +
+	"\vread_states\x18\x85\x01 \x03(\x0e2\x17.roamfs.ExtentReadStateR\n" +
+	"readStates\x12%\n" +
+	"\x0eread_wan_bytes\x18\x86\x01 \x03(\x03R\freadWanBytes\x12\x1c\n" +
 	"\tchecksums\x18\x0e \x03(\aR\tchecksums\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04data\"~\n" +
 	"\x12ExtentRecordHeader\x12)\n" +
@@ -2149,7 +2318,11 @@ const file_extent_proto_rawDesc = "" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\"=\n" +
 	"\fCacheRecords\x12-\n" +
-	"\arecords\x18\x01 \x03(\v2\x13.roamfs.CacheRecordR\arecords*\xff\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x13.roamfs.CacheRecordR\arecords*j\n" +
+	"\x0fExtentReadState\x12\x1a\n" +
+	"\x16EXTENT_READ_STATE_DONE\x10\x00\x12\x1d\n" +
+	"\x19EXTENT_READ_STATE_PENDING\x10\x01\x12\x1c\n" +
+	"\x18EXTENT_READ_STATE_FAILED\x10\x02*\xff\x01\n" +
 	"\n" +
 	"ExtentCode\x12\x12\n" +
 	"\x0eEXTENT_CODE_OK\x10\x00\x12\x19\n" +
@@ -2182,80 +2355,85 @@ func file_extent_proto_rawDescGZIP() []byte {
 	return file_extent_proto_rawDescData
 }
 
-var file_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_extent_proto_goTypes = []any{
-	(ExtentCode)(0),             // 0: roamfs.ExtentCode
-	(CacheQueue)(0),             // 1: roamfs.CacheQueue
-	(*ExtentRequest)(nil),       // 2: roamfs.ExtentRequest
-	(*ExtentReplicaSet)(nil),    // 3: roamfs.ExtentReplicaSet
-	(*ExtentPut)(nil),           // 4: roamfs.ExtentPut
-	(*ExtentRead)(nil),          // 5: roamfs.ExtentRead
-	(*ExtentExcerpt)(nil),       // 6: roamfs.ExtentExcerpt
-	(*ExtentBatch)(nil),         // 7: roamfs.ExtentBatch
-	(*ExtentListLogs)(nil),      // 8: roamfs.ExtentListLogs
-	(*ExtentLogCursor)(nil),     // 9: roamfs.ExtentLogCursor
-	(*ExtentLogPage)(nil),       // 10: roamfs.ExtentLogPage
-	(*ExtentResponse)(nil),      // 11: roamfs.ExtentResponse
-	(*ExtentRecordHeader)(nil),  // 12: roamfs.ExtentRecordHeader
-	(*ExtentReplica)(nil),       // 13: roamfs.ExtentReplica
-	(*ExtentLogEntry)(nil),      // 14: roamfs.ExtentLogEntry
-	(*ExtentStoreState)(nil),    // 15: roamfs.ExtentStoreState
-	(*ExtentDisks)(nil),         // 16: roamfs.ExtentDisks
-	(*ExtentDisk)(nil),          // 17: roamfs.ExtentDisk
-	(*ExtentStoreIdentity)(nil), // 18: roamfs.ExtentStoreIdentity
-	(*ExtentCatchUps)(nil),      // 19: roamfs.ExtentCatchUps
-	(*CacheChunk)(nil),          // 20: roamfs.CacheChunk
-	(*CacheState)(nil),          // 21: roamfs.CacheState
-	(*CacheRecord)(nil),         // 22: roamfs.CacheRecord
-	(*CacheRecords)(nil),        // 23: roamfs.CacheRecords
-	nil,                         // 24: roamfs.ExtentLogPage.CopiedVersionsEntry
-	nil,                         // 25: roamfs.ExtentStoreState.ReplicaBytesByDiskEntry
-	nil,                         // 26: roamfs.ExtentDisks.DisksEntry
-	(*ExtentClaim)(nil),         // 27: roamfs.ExtentClaim
-	(Class)(0),                  // 28: roamfs.Class
-	(*Extent)(nil),              // 29: roamfs.Extent
+	(ExtentReadState)(0),        // 0: roamfs.ExtentReadState
+	(ExtentCode)(0),             // 1: roamfs.ExtentCode
+	(CacheQueue)(0),             // 2: roamfs.CacheQueue
+	(*ExtentRequest)(nil),       // 3: roamfs.ExtentRequest
+	(*ExtentReplicaSet)(nil),    // 4: roamfs.ExtentReplicaSet
+	(*ExtentPut)(nil),           // 5: roamfs.ExtentPut
+	(*ExtentRead)(nil),          // 6: roamfs.ExtentRead
+	(*ExtentReadBatch)(nil),     // 7: roamfs.ExtentReadBatch
+	(*ExtentExcerpt)(nil),       // 8: roamfs.ExtentExcerpt
+	(*ExtentBatch)(nil),         // 9: roamfs.ExtentBatch
+	(*ExtentListLogs)(nil),      // 10: roamfs.ExtentListLogs
+	(*ExtentLogCursor)(nil),     // 11: roamfs.ExtentLogCursor
+	(*ExtentLogPage)(nil),       // 12: roamfs.ExtentLogPage
+	(*ExtentResponse)(nil),      // 13: roamfs.ExtentResponse
+	(*ExtentRecordHeader)(nil),  // 14: roamfs.ExtentRecordHeader
+	(*ExtentReplica)(nil),       // 15: roamfs.ExtentReplica
+	(*ExtentLogEntry)(nil),      // 16: roamfs.ExtentLogEntry
+	(*ExtentStoreState)(nil),    // 17: roamfs.ExtentStoreState
+	(*ExtentDisks)(nil),         // 18: roamfs.ExtentDisks
+	(*ExtentDisk)(nil),          // 19: roamfs.ExtentDisk
+	(*ExtentStoreIdentity)(nil), // 20: roamfs.ExtentStoreIdentity
+	(*ExtentCatchUps)(nil),      // 21: roamfs.ExtentCatchUps
+	(*CacheChunk)(nil),          // 22: roamfs.CacheChunk
+	(*CacheState)(nil),          // 23: roamfs.CacheState
+	(*CacheRecord)(nil),         // 24: roamfs.CacheRecord
+	(*CacheRecords)(nil),        // 25: roamfs.CacheRecords
+	nil,                         // 26: roamfs.ExtentLogPage.CopiedVersionsEntry
+	nil,                         // 27: roamfs.ExtentStoreState.ReplicaBytesByDiskEntry
+	nil,                         // 28: roamfs.ExtentDisks.DisksEntry
+	(*ExtentClaim)(nil),         // 29: roamfs.ExtentClaim
+	(Class)(0),                  // 30: roamfs.Class
+	(*Extent)(nil),              // 31: roamfs.Extent
 }
 var file_extent_proto_depIdxs = []int32{
-	4,  // 0: roamfs.ExtentRequest.put:type_name -> roamfs.ExtentPut
-	5,  // 1: roamfs.ExtentRequest.read:type_name -> roamfs.ExtentRead
-	5,  // 2: roamfs.ExtentRequest.warm:type_name -> roamfs.ExtentRead
-	7,  // 3: roamfs.ExtentRequest.touch:type_name -> roamfs.ExtentBatch
-	7,  // 4: roamfs.ExtentRequest.inspect:type_name -> roamfs.ExtentBatch
-	8,  // 5: roamfs.ExtentRequest.list_logs:type_name -> roamfs.ExtentListLogs
-	23, // 6: roamfs.ExtentRequest.cache_records:type_name -> roamfs.CacheRecords
-	5,  // 7: roamfs.ExtentRequest.read_stored:type_name -> roamfs.ExtentRead
-	5,  // 8: roamfs.ExtentRequest.locate:type_name -> roamfs.ExtentRead
-	7,  // 9: roamfs.ExtentRequest.suggest_audit:type_name -> roamfs.ExtentBatch
-	3,  // 10: roamfs.ExtentRequest.replica_set:type_name -> roamfs.ExtentReplicaSet
-	27, // 11: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
-	28, // 12: roamfs.ExtentPut.class:type_name -> roamfs.Class
-	29, // 13: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
-	28, // 14: roamfs.ExtentRead.class:type_name -> roamfs.Class
-	6,  // 15: roamfs.ExtentRead.excerpt:type_name -> roamfs.ExtentExcerpt
-	29, // 16: roamfs.ExtentExcerpt.source:type_name -> roamfs.Extent
-	27, // 17: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
-	9,  // 18: roamfs.ExtentListLogs.cursors:type_name -> roamfs.ExtentLogCursor
-	27, // 19: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
-	9,  // 20: roamfs.ExtentLogPage.cursor:type_name -> roamfs.ExtentLogCursor
-	24, // 21: roamfs.ExtentLogPage.copied_versions:type_name -> roamfs.ExtentLogPage.CopiedVersionsEntry
-	0,  // 22: roamfs.ExtentResponse.code:type_name -> roamfs.ExtentCode
-	3,  // 23: roamfs.ExtentResponse.replica_set:type_name -> roamfs.ExtentReplicaSet
-	10, // 24: roamfs.ExtentResponse.pages:type_name -> roamfs.ExtentLogPage
-	27, // 25: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
-	27, // 26: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
-	27, // 27: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
-	25, // 28: roamfs.ExtentStoreState.replica_bytes_by_disk:type_name -> roamfs.ExtentStoreState.ReplicaBytesByDiskEntry
-	26, // 29: roamfs.ExtentDisks.disks:type_name -> roamfs.ExtentDisks.DisksEntry
-	9,  // 30: roamfs.ExtentStoreIdentity.ancestors:type_name -> roamfs.ExtentLogCursor
-	1,  // 31: roamfs.CacheChunk.queue:type_name -> roamfs.CacheQueue
-	22, // 32: roamfs.CacheRecords.records:type_name -> roamfs.CacheRecord
-	17, // 33: roamfs.ExtentDisks.DisksEntry.value:type_name -> roamfs.ExtentDisk
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	5,  // 0: roamfs.ExtentRequest.put:type_name -> roamfs.ExtentPut
+	6,  // 1: roamfs.ExtentRequest.read:type_name -> roamfs.ExtentRead
+	6,  // 2: roamfs.ExtentRequest.warm:type_name -> roamfs.ExtentRead
+	7,  // 3: roamfs.ExtentRequest.read_batch:type_name -> roamfs.ExtentReadBatch
+	9,  // 4: roamfs.ExtentRequest.touch:type_name -> roamfs.ExtentBatch
+	9,  // 5: roamfs.ExtentRequest.inspect:type_name -> roamfs.ExtentBatch
+	10, // 6: roamfs.ExtentRequest.list_logs:type_name -> roamfs.ExtentListLogs
+	25, // 7: roamfs.ExtentRequest.cache_records:type_name -> roamfs.CacheRecords
+	6,  // 8: roamfs.ExtentRequest.read_stored:type_name -> roamfs.ExtentRead
+	6,  // 9: roamfs.ExtentRequest.locate:type_name -> roamfs.ExtentRead
+	9,  // 10: roamfs.ExtentRequest.suggest_audit:type_name -> roamfs.ExtentBatch
+	4,  // 11: roamfs.ExtentRequest.replica_set:type_name -> roamfs.ExtentReplicaSet
+	29, // 12: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
+	30, // 13: roamfs.ExtentPut.class:type_name -> roamfs.Class
+	31, // 14: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
+	30, // 15: roamfs.ExtentRead.class:type_name -> roamfs.Class
+	8,  // 16: roamfs.ExtentRead.excerpt:type_name -> roamfs.ExtentExcerpt
+	6,  // 17: roamfs.ExtentReadBatch.reads:type_name -> roamfs.ExtentRead
+	31, // 18: roamfs.ExtentExcerpt.source:type_name -> roamfs.Extent
+	29, // 19: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
+	11, // 20: roamfs.ExtentListLogs.cursors:type_name -> roamfs.ExtentLogCursor
+	29, // 21: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
+	11, // 22: roamfs.ExtentLogPage.cursor:type_name -> roamfs.ExtentLogCursor
+	26, // 23: roamfs.ExtentLogPage.copied_versions:type_name -> roamfs.ExtentLogPage.CopiedVersionsEntry
+	1,  // 24: roamfs.ExtentResponse.code:type_name -> roamfs.ExtentCode
+	4,  // 25: roamfs.ExtentResponse.replica_set:type_name -> roamfs.ExtentReplicaSet
+	12, // 26: roamfs.ExtentResponse.pages:type_name -> roamfs.ExtentLogPage
+	0,  // 27: roamfs.ExtentResponse.read_states:type_name -> roamfs.ExtentReadState
+	29, // 28: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
+	29, // 29: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
+	29, // 30: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
+	27, // 31: roamfs.ExtentStoreState.replica_bytes_by_disk:type_name -> roamfs.ExtentStoreState.ReplicaBytesByDiskEntry
+	28, // 32: roamfs.ExtentDisks.disks:type_name -> roamfs.ExtentDisks.DisksEntry
+	11, // 33: roamfs.ExtentStoreIdentity.ancestors:type_name -> roamfs.ExtentLogCursor
+	2,  // 34: roamfs.CacheChunk.queue:type_name -> roamfs.CacheQueue
+	24, // 35: roamfs.CacheRecords.records:type_name -> roamfs.CacheRecord
+	19, // 36: roamfs.ExtentDisks.DisksEntry.value:type_name -> roamfs.ExtentDisk
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_extent_proto_init() }
@@ -2269,6 +2447,7 @@ func file_extent_proto_init() {
 		(*ExtentRequest_Put)(nil),
 		(*ExtentRequest_Read)(nil),
 		(*ExtentRequest_Warm)(nil),
+		(*ExtentRequest_ReadBatch)(nil),
 		(*ExtentRequest_Touch)(nil),
 		(*ExtentRequest_Inspect)(nil),
 		(*ExtentRequest_ListLogs)(nil),
@@ -2277,14 +2456,14 @@ func file_extent_proto_init() {
 		(*ExtentRequest_Locate)(nil),
 		(*ExtentRequest_SuggestAudit)(nil),
 	}
-	file_extent_proto_msgTypes[13].OneofWrappers = []any{}
+	file_extent_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_extent_proto_rawDesc), len(file_extent_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   25,
+			NumEnums:      3,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,16 +41,21 @@ func (service *Service) readStored(read *pb.ExtentRead, run block.Run) error {
 	return cutExcerpt(read, run, func(source block.Run) error { return service.readStoredCopy(read.Excerpt.Source, source) })
 }
 
-// readExcerpt is readAnyCopy for a read with an excerpt. Only an excerpt that this node cannot cut is fetched and cached as such.
-func (service *Service) readExcerpt(ctx context.Context, read *pb.ExtentRead, run block.Run, wanBytes *atomic.Int64) error {
-	extent := read.Excerpt.Source
-	err := cutExcerpt(read, run, func(source block.Run) error {
-		err := service.useReplica(extent, source)
-		if err != nil && service.fetcher.readCache(extent, source) {
+// cutStoredExcerpt is cutExcerpt from this node's replica or cache, for a reader at this site.
+func (service *Service) cutStoredExcerpt(read *pb.ExtentRead, run block.Run) error {
+	return cutExcerpt(read, run, func(source block.Run) error {
+		err := service.useReplica(read.Excerpt.Source, source)
+		if err != nil && service.fetcher.readCache(read.Excerpt.Source, source) {
 			return nil
 		}
 		return err
 	})
+}
+
+// readExcerpt is readAnyCopy for a read with an excerpt. Only an excerpt that this node cannot cut is fetched and cached as such.
+func (service *Service) readExcerpt(ctx context.Context, read *pb.ExtentRead, run block.Run, wanBytes *atomic.Int64) error {
+	extent := read.Excerpt.Source
+	err := service.cutStoredExcerpt(read, run)
 	if err == nil || errors.Is(err, store.ErrConflict) {
 		return err
 	}

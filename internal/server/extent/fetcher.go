@@ -301,9 +301,11 @@ func (fetcher *fetcher) noteReplica(extent *pb.Extent) {
 	}
 }
 
-func (awaited *fetch) hasReceived() bool {
+func (awaited *fetch) hasReceived() bool { return isClosed(awaited.isReceived) }
+
+func isClosed(event <-chan struct{}) bool {
 	select {
-	case <-awaited.isReceived:
+	case <-event:
 		return true
 	default:
 		return false

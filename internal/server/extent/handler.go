@@ -42,7 +42,7 @@ func (service *Service) HandleCall(ctx context.Context, conn *transport.Conn, re
 // handleReadOnlyRequest is handleMountRequest for a read-only certificate. It names the permitted kinds, so a new one is refused.
 func (service *Service) handleReadOnlyRequest(ctx context.Context, request *pb.ExtentRequest) (extentrpc.Response, error) {
 	switch request.Kind.(type) {
-	case nil, *pb.ExtentRequest_Read, *pb.ExtentRequest_Warm:
+	case nil, *pb.ExtentRequest_Read, *pb.ExtentRequest_ReadBatch, *pb.ExtentRequest_Warm:
 		return service.handleMountRequest(ctx, request)
 	}
 	return extentrpc.Response{}, fmt.Errorf("%w: a read-only certificate may not send %T", extentrpc.ErrInvalid, request.Kind)
@@ -75,9 +75,11 @@ func (service *Service) serveRequest(ctx context.Context, encoded []byte, handle
 	if result.ExtentResponse == nil {
 		return transport.Payload{}
 	}
-	data := result.Data
-	result.Data = nil
-	return transport.Payload{Parts: extentrpc.EncodeMessage(result.ExtentResponse, data), Release: result.ReleaseBuffer}
+	data := result.DataParts
+	if data == nil {
+		data, result.Data = [][]byte{result.Data}, nil
+	}
+	return transport.Payload{Parts: extentrpc.EncodeMessage(result.ExtentResponse, data...), Release: result.ReleaseBuffer}
 }
 
 func (service *Service) handleMountRequest(ctx context.Context, request *pb.ExtentRequest) (extentrpc.Response, error) {
@@ -90,6 +92,8 @@ func (service *Service) handleMountRequest(ctx context.Context, request *pb.Exte
 	case *pb.ExtentRequest_Read:
 		service.countDemand(kind.Read.GetClass())
 		return service.handleRead(ctx, kind.Read)
+	case *pb.ExtentRequest_ReadBatch:
+		return service.handleReadBatch(ctx, kind.ReadBatch)
 	case *pb.ExtentRequest_Warm:
 		result, err := service.handleWarm(ctx, kind.Warm)
 		return extentrpc.Response{ExtentResponse: &pb.ExtentResponse{
@@ -107,24 +111,30 @@ func (service *Service) handleRead(ctx context.Context, read *pb.ExtentRead) (ex
 	if err := extentrpc.ValidateRead(read, extentrpc.MaxReadBlockCount); err != nil {
 		return extentrpc.Response{}, err
 	}
-	if err := transport.ReserveResponse(ctx, int(extentrpc.GetBlocks(read).GetLength(read.Extent.Length)), extentrpc.IsBackground(read.Class)); err != nil {
+	if err := transport.ReserveResponse(ctx, int(extentrpc.GetReadLength(read)), extentrpc.IsBackground(read.Class)); err != nil {
 		return extentrpc.Response{}, err
 	}
-	if read.GetIsRedirected() && !read.IsHedge && read.Excerpt == nil {
-		return service.readRedirected(ctx, read)
-	}
-	response, isShared, err := service.sharedReads.shareRead(ctx, read, func() (extentrpc.Response, error) {
-		var wanBytes atomic.Int64
-		result, err := respondWithBlocks(read, func(run block.Run) error { return service.readAnyCopy(ctx, read, run, &wanBytes) })
-		if err == nil {
-			result.WanBytes = wanBytes.Load()
-		}
-		return result, err
+	mayCopy := read.IsRedirected && !read.IsHedge
+	response, isShared, err := service.sharedReads.shareRead(ctx, read, mayCopy, func() (extentrpc.Response, error) {
+		return service.respondToRead(ctx, read, mayCopy)
 	})
 	if isShared {
 		service.counters.cacheHitBytes.Add(int64(len(response.Data)))
 	}
 	return response, err
+}
+
+// respondToRead takes a valid read. With mayCopy, its sender has not asked the extent's first node, and only that one may cross the WAN.
+func (service *Service) respondToRead(ctx context.Context, read *pb.ExtentRead, mayCopy bool) (extentrpc.Response, error) {
+	if mayCopy && service.client.GetFirstNode(extentrpc.GetStoredExtent(read)) != service.config.Node {
+		return service.readRedirected(ctx, read)
+	}
+	var wanBytes atomic.Int64
+	result, err := respondWithBlocks(read, func(run block.Run) error { return service.readAnyCopy(ctx, read, run, &wanBytes) })
+	if err == nil {
+		result.WanBytes = wanBytes.Load()
+	}
+	return result, err
 }
 
 func (service *Service) countDemand(class pb.Class) {

@@ -12,7 +12,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
-// listRequests returns one valid request of each kind. A mount may send the first four.
+// listRequests returns one valid request of each kind. A mount may send the first five.
 func listRequests(site *testSite, extent testExtent) []*pb.ExtentRequest {
 	read := extentrpc.NewRead(extent.claim.Extent, block.Range{End: 1}, demand)
 	batch, set := &pb.ExtentBatch{Claims: []*pb.ExtentClaim{extent.claim}}, site.shards.set.Load()
@@ -22,6 +22,7 @@ func listRequests(site *testSite, extent testExtent) []*pb.ExtentRequest {
 		{Kind: &pb.ExtentRequest_Put{Put: put}, ReplicaSet: set, Data: extent.data},
 		{Kind: &pb.ExtentRequest_Read{Read: read}},
 		{Kind: &pb.ExtentRequest_Warm{Warm: read}},
+		{Kind: &pb.ExtentRequest_ReadBatch{ReadBatch: &pb.ExtentReadBatch{Reads: []*pb.ExtentRead{read, read}, Waits: true}}},
 		{Kind: &pb.ExtentRequest_Touch{Touch: batch}, ReplicaSet: set},
 		{Kind: &pb.ExtentRequest_Inspect{Inspect: batch}, ReplicaSet: set},
 		{Kind: &pb.ExtentRequest_ListLogs{ListLogs: &pb.ExtentListLogs{Cursors: []*pb.ExtentLogCursor{{}}}}},
@@ -44,12 +45,14 @@ func TestPutWithWrongChecksumIsRefused(t *testing.T) {
 func TestResponseWithWrongChecksumIsRefused(t *testing.T) {
 	t.Parallel()
 	site := startCluster(t, 1, nil).sites[1]
-	request := listRequests(site, site.putExtent(100))[2]
-	buffer, err := testLAN{site, false}.CallNode(t.Context(), 1, extentrpc.LaneRead, extentrpc.EncodeMessage(request, nil)...)
-	requireError(t, err, nil)
-	buffer[len(buffer)-1]++
-	_, err = extentrpc.DecodeResponse(request, buffer)
-	requireError(t, err, extentrpc.ErrCorrupt)
+	requests := listRequests(site, site.putExtent(100))
+	for _, request := range []*pb.ExtentRequest{requests[2], requests[4]} {
+		buffer, err := testLAN{site, false}.CallNode(t.Context(), 1, extentrpc.LaneRead, extentrpc.EncodeMessage(request, nil)...)
+		requireError(t, err, nil)
+		buffer[len(buffer)-1]++
+		_, err = extentrpc.DecodeResponse(request, buffer)
+		requireError(t, err, extentrpc.ErrCorrupt)
+	}
 }
 
 // FuzzServeRequest passes each input to the request handlers and to the response decoder.

@@ -148,7 +148,7 @@ func TestCertificateLimitsRequests(t *testing.T) {
 	requests := listRequests(site, site.newExtent(100))
 	for index, request := range requests {
 		expected := extentrpc.ErrInvalid
-		if index < 4 {
+		if index < 5 {
 			expected = nil
 		}
 		_, err := site.client.CallNode(t.Context(), 11, extentrpc.LaneRead, request, extentrpc.EncodeMessage(request, nil))

@@ -135,10 +135,10 @@ func (popular *popularBlocks) dropIfIdle() {
 	}
 }
 
-// readRedirected answers read from this node's memory or replica, or else from the node that a client asks first.
+// readRedirected answers a valid read from this node's memory or replica, or else from the node that a client asks first.
 func (service *Service) readRedirected(ctx context.Context, read *pb.ExtentRead) (extentrpc.Response, error) {
-	if err := extentrpc.ValidateRead(read, extentrpc.MaxReadBlockCount); err != nil {
-		return extentrpc.Response{}, err
+	if read.Excerpt != nil {
+		return service.copyExcerpt(ctx, read)
 	}
 	run, isHit := service.popular.findBlocks(read.Extent, extentrpc.GetBlocks(read))
 	if !isHit {
@@ -154,6 +154,15 @@ func (service *Service) readRedirected(ctx context.Context, read *pb.ExtentRead)
 	return extentrpc.Response{ExtentResponse: &pb.ExtentResponse{Checksums: run.Checksums, Data: run.Data}}, nil
 }
 
+// copyExcerpt is readRedirected for a read with an excerpt. All readers ask for the same bytes of one, so sharedReads keeps them.
+func (service *Service) copyExcerpt(ctx context.Context, read *pb.ExtentRead) (extentrpc.Response, error) {
+	if response, err := respondWithBlocks(read, func(run block.Run) error { return service.cutStoredExcerpt(read, run) }); err == nil {
+		return response, nil
+	}
+	transport.SuspendReservation(ctx)
+	return service.client.CopyBlocks(ctx, read)
+}
+
 // fetchPopular brings the blocks of read into memory, once for all concurrent calls.
 func (service *Service) fetchPopular(ctx context.Context, read *pb.ExtentRead) (block.Run, error) {
 	transport.SuspendReservation(ctx)
@@ -161,7 +170,12 @@ func (service *Service) fetchPopular(ctx context.Context, read *pb.ExtentRead) (
 	results := service.popular.fetches.DoChan(fmt.Sprint(block.GetID(extent), extent.Length, extent.Site, blocks, class), func() (any, error) {
 		fetched := block.NewEmptyRun(blocks, make([]byte, blocks.GetLength(extent.Length)))
 		err := service.runUnlessClosed(service.ctx, func(ctx context.Context) error {
-			return service.client.ReadBlocks(ctx, extent, blocks, class, fetched.CopyFrom)
+			received, err := service.client.CopyBlocks(ctx, extentrpc.NewRead(extent, blocks, class))
+			if err == nil {
+				fetched.CopyFrom(received.GetRun(blocks.First))
+				received.ReleaseBuffer()
+			}
+			return err
 		})
 		if err == nil {
 			service.popular.addBlocks(extent, fetched)

@@ -108,7 +108,7 @@ type Service struct {
 	client      *extentclient.Client
 	fetcher     *fetcher
 	popular     *popularBlocks
-	sharedReads sharedReads
+	sharedReads *sharedReads
 	hints       hintQueues
 	lag         lagTracker
 	counters    counters
@@ -122,6 +122,9 @@ type Service struct {
 	// These bound the whole extents in memory, during their WAN reads and fsyncs. A save never waits for the budget of a move or a compaction.
 	saveBytes, moveBytes *linkWindow
 	repairBytes          *semaphore.Weighted
+
+	// detachedBytes has the size maxDetachedBytes.
+	detachedBytes *semaphore.Weighted
 
 	trash    trashState
 	restores singleflight.Group
@@ -141,13 +144,14 @@ type Service struct {
 func OpenService(config ServiceConfig) (*Service, error) {
 	config.Intervals = config.Intervals.fillDefaults()
 	service := &Service{
-		config:      config,
-		lag:         lagTracker{copiedVersions: map[siblingLog]uint64{}},
-		drops:       dropTracker{dropCounts: map[uint32]uint64{}, shardDrops: map[uint32]*shardDrop{}},
-		polls:       map[uint32]*siblingPoll{},
-		saveBytes:   newLinkWindow(),
-		moveBytes:   newLinkWindow(),
-		repairBytes: semaphore.NewWeighted(maxRepairBytes),
+		config:        config,
+		lag:           lagTracker{copiedVersions: map[siblingLog]uint64{}},
+		drops:         dropTracker{dropCounts: map[uint32]uint64{}, shardDrops: map[uint32]*shardDrop{}},
+		polls:         map[uint32]*siblingPoll{},
+		saveBytes:     newLinkWindow(),
+		moveBytes:     newLinkWindow(),
+		repairBytes:   semaphore.NewWeighted(maxRepairBytes),
+		detachedBytes: semaphore.NewWeighted(maxDetachedBytes),
 	}
 	if err := service.openStorage(); err != nil {
 		return nil, err
@@ -155,7 +159,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	service.client = extentclient.NewClient(extentclient.ClientConfig{Site: config.Site, ShardCount: config.ShardCount, Shards: config.Shards, LAN: loopbackLAN{service}})
 	service.rebuilds.config, service.rebuilds.getCapacityBytes = config.Rebuild, service.space.usableBytes.Load
-	service.fetcher, service.popular = newFetcher(service), newPopularBlocks()
+	service.fetcher, service.popular, service.sharedReads = newFetcher(service), newPopularBlocks(), newSharedReads()
 	config.Gateway.HandleCalls(transport.ServiceExtent, service.handleWANCall)
 	service.startTask("maintenance", config.Intervals.Maintenance, service.maintainStorage)
 	service.startTask("hint delivery", config.Intervals.Maintenance, service.deliverHints)
@@ -246,6 +250,7 @@ func (service *Service) logTaskError(name string, err error, wasFailing bool) (i
 
 func (service *Service) maintainStorage(context.Context) error {
 	service.popular.dropIfIdle()
+	service.sharedReads.dropExpired()
 	return errors.Join(service.store.Checkpoint(), service.cache.Checkpoint(), service.space.enforceLimits())
 }
 

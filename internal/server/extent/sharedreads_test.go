@@ -13,14 +13,14 @@ import (
 
 // sharedReadFixture answers each read of one block after a second, with failure or one byte.
 type sharedReadFixture struct {
-	table                   sharedReads
+	table                   *sharedReads
 	readCount, releaseCount int
 	failure                 error
 }
 
 func (fixture *sharedReadFixture) readBlock(ctx context.Context) (extentrpc.Response, error) {
 	read := &pb.ExtentRead{Extent: &pb.Extent{Mount: 1, Sequence: 1, Length: 1, Site: 1}, EndBlock: 1}
-	response, _, err := fixture.table.shareRead(ctx, read, func() (extentrpc.Response, error) {
+	response, _, err := fixture.table.shareRead(ctx, read, false, func() (extentrpc.Response, error) {
 		fixture.readCount++
 		select {
 		case <-time.After(time.Second):
@@ -34,7 +34,7 @@ func (fixture *sharedReadFixture) readBlock(ctx context.Context) (extentrpc.Resp
 
 func TestEqualReadsShareOneBufferUntilTheLastIsSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fixture, responses := new(sharedReadFixture), make([]extentrpc.Response, 100)
+		fixture, responses := &sharedReadFixture{table: newSharedReads()}, make([]extentrpc.Response, 100)
 		// The first request is cancelled while the others wait for it.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 		defer cancel()
@@ -54,13 +54,15 @@ func TestEqualReadsShareOneBufferUntilTheLastIsSent(t *testing.T) {
 			wanBytes += response.WanBytes
 			response.ReleaseBuffer()
 		}
-		requireEqual(t, "reads, releases, WAN bytes and entries", [4]int{fixture.readCount, fixture.releaseCount, int(wanBytes), len(fixture.table.reads)}, [4]int{2, 1, 1, 0})
+		time.Sleep(popularityTimeout + 1)
+		fixture.table.dropExpired()
+		requireEqual(t, "reads, releases, WAN bytes and entries", [4]int{fixture.readCount, fixture.releaseCount, int(wanBytes), len(fixture.table.attempts) + len(fixture.table.responses)}, [4]int{2, 1, 1, 0})
 	})
 }
 
 func TestFailureOfASharedReadReachesOnlyItsWaiters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fixture, failures := &sharedReadFixture{failure: extentrpc.ErrUnreachable}, make(chan error)
+		fixture, failures := &sharedReadFixture{table: newSharedReads(), failure: extentrpc.ErrUnreachable}, make(chan error)
 		for range 3 {
 			go func() {
 				_, err := fixture.readBlock(t.Context())
@@ -75,4 +77,20 @@ func TestFailureOfASharedReadReachesOnlyItsWaiters(t *testing.T) {
 		requireError(t, err, nil)
 		requireEqual(t, "reads", fixture.readCount, 2)
 	})
+}
+
+func TestRetainedResponsesAreBounded(t *testing.T) {
+	table, data, heldCount := newSharedReads(), make([]byte, 1<<20), 0
+	for index := range uint64(2 * maxRetainedBytes >> 20 * minRetainedReadCount) {
+		read := &pb.ExtentRead{Extent: &pb.Extent{Mount: 1, Sequence: index / minRetainedReadCount, Length: 1 << 20}, EndBlock: 16}
+		response, _, err := table.shareRead(t.Context(), read, false, func() (extentrpc.Response, error) {
+			heldCount++
+			return extentrpc.Response{ExtentResponse: &pb.ExtentResponse{Data: data}, Release: func() { heldCount-- }}, nil
+		})
+		requireError(t, err, nil)
+		if response.ReleaseBuffer(); index == 0 {
+			requireEqual(t, "buffers after one read", heldCount, 0)
+		}
+	}
+	requireEqual(t, "buffers", heldCount, maxRetainedBytes/(len(data)+retainedOverheadBytes))
 }

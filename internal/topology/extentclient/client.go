@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -46,12 +47,16 @@ type ClientConfig struct {
 	LAN        LAN
 	// FollowsRedirects lets the nodes spread the reads of blocks that many clients ask for at once.
 	FollowsRedirects bool
+	// IsFormatActive may be nil. Without format.Version5, the client neither sends batches nor selects a node by its load.
+	IsFormatActive func(format.Version) bool
 }
 
 // Client reads and writes extents through the nodes of its own site. It is safe for concurrent use.
 type Client struct {
 	config ClientConfig
 	health healthTable
+	loads  loadTable
+	queue  readQueue
 	// stragglerBytes bounds the data of puts that have returned while a replica is still receiving it.
 	stragglerBytes *semaphore.Weighted
 	slowDiskHedges *semaphore.Weighted
@@ -59,11 +64,18 @@ type Client struct {
 
 // NewClient returns a Client. It needs no closing: its goroutines end when the LAN's connections close.
 func NewClient(config ClientConfig) *Client {
-	return &Client{
+	client := &Client{
 		config:         config,
+		loads:          loadTable{nodes: map[uint32]*nodeLoad{}},
 		stragglerBytes: semaphore.NewWeighted(maxStragglerBytes),
 		slowDiskHedges: semaphore.NewWeighted(maxSlowDiskHedgeCount),
 	}
+	client.queue = readQueue{client: client, nodes: map[uint32]*nodeQueue{}, batches: map[*batch]struct{}{}}
+	return client
+}
+
+func (client *Client) hasBatches() bool {
+	return client.config.IsFormatActive != nil && client.config.IsFormatActive(format.Version5)
 }
 
 // Put makes data durable on a majority of the extent's replicas at the client's site.
@@ -109,18 +121,9 @@ func (client *Client) ReadRange(ctx context.Context, extent *pb.Extent, offset u
 // during that call.
 func (client *Client) ReadBlocks(ctx context.Context, extent *pb.Extent, blocks block.Range, class pb.Class, consume func(block.Run)) error {
 	readPiece := func(ctx context.Context, piece block.Range) error {
-		request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: extentrpc.NewRead(extent, piece, class)}}
-		read := request.GetRead()
-		read.AcceptsRedirect = client.config.FollowsRedirects && piece.GetCount() >= minStripedBlockCount
-		received, err := client.callCacheNode(ctx, request, read, 0)
-		if node := received.GetRedirectNode(); err == nil && read.AcceptsRedirect && node != 0 {
-			request = request.CloneVT() // A call to a slow node may still be encoding it.
-			read = request.GetRead()
-			read.AcceptsRedirect, read.IsRedirected = false, true
-			received, err = client.callCacheNode(ctx, request, read, node)
-		}
+		received, err := client.sendRead(ctx, extentrpc.NewRead(extent, piece, class))
 		if err != nil {
-			return fmt.Errorf("read extent %v of site %d: %w", block.GetID(extent), extent.Site, err)
+			return err
 		}
 		consume(received.GetRun(piece.First))
 		received.ReleaseBuffer()
@@ -136,9 +139,54 @@ func (client *Client) ReadBlocks(ctx context.Context, extent *pb.Extent, blocks 
 	return group.Wait()
 }
 
+// sendRead takes ownership of read.
+func (client *Client) sendRead(ctx context.Context, read *pb.ExtentRead) (extentrpc.Response, error) {
+	request, stored := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: read}}, extentrpc.GetStoredExtent(read)
+	var node uint32
+	if client.loads.isPopular() {
+		first := client.GetFirstNode(stored)
+		if selected := client.selectNode(first); selected != first {
+			node, read.IsRedirected = selected, true
+		}
+	}
+	read.AcceptsRedirect = client.config.FollowsRedirects && node == 0 && read.Excerpt == nil && extentrpc.GetBlocks(read).GetCount() >= minStripedBlockCount
+	received, err := client.callCacheNode(ctx, request, read, node)
+	if node = received.GetRedirectNode(); err == nil && read.AcceptsRedirect && node != 0 {
+		request = request.CloneVT() // A call to a slow node may still be encoding it.
+		read = request.GetRead()
+		read.AcceptsRedirect, read.IsRedirected = false, true
+		received, err = client.callCacheNode(ctx, request, read, client.selectNode(node))
+	}
+	if err != nil {
+		return extentrpc.Response{}, fmt.Errorf("read extent %v of site %d: %w", block.GetID(stored), stored.Site, err)
+	}
+	return received, nil
+}
+
+// CopyBlocks gets the blocks of read for a node that serves it instead of the extent's first node.
+func (client *Client) CopyBlocks(ctx context.Context, read *pb.ExtentRead) (extentrpc.Response, error) {
+	read = cloneRead(read, read.Class)
+	lane := getStripe(read) // The receiver may call a third node, so the call must not occupy extentrpc.LaneRead.
+	if extentrpc.IsBackground(read.Class) {
+		lane = extentrpc.LaneBackground
+	}
+	return client.callCacheNodeOnLane(ctx, &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: read}}, read, 0, lane)
+}
+
+// cloneRead returns a read of the same bytes without any option.
+func cloneRead(read *pb.ExtentRead, class pb.Class) *pb.ExtentRead {
+	cloned := extentrpc.NewRead(read.Extent, extentrpc.GetBlocks(read), class)
+	cloned.Excerpt = read.Excerpt
+	return cloned
+}
+
 // CallNode sends the encoded parts of request once.
-func (client *Client) CallNode(ctx context.Context, node uint32, lane transport.Lane, request *pb.ExtentRequest, parts [][]byte) (extentrpc.Response, error) {
+func (client *Client) CallNode(ctx context.Context, node uint32, lane transport.Lane, request *pb.ExtentRequest, parts [][]byte) (received extentrpc.Response, err error) {
 	start := time.Now()
+	if (request.GetRead() != nil || request.GetReadBatch() != nil) && client.hasBatches() {
+		client.loads.startCall(node, start)
+		defer func() { client.loads.finishCall(node, start, received.ExtentResponse, ctx.Err() != nil) }()
+	}
 	buffer, err := client.config.LAN.CallNode(ctx, node, lane, parts...)
 	if err != nil {
 		if ctx.Err() != nil {
@@ -147,7 +195,7 @@ func (client *Client) CallNode(ctx context.Context, node uint32, lane transport.
 		return extentrpc.Response{}, client.health.recordFailure(node, start, fmt.Errorf("node %d: %w", node, err))
 	}
 	client.health.recordSuccess(node)
-	received, err := extentrpc.DecodeResponse(request, buffer)
+	received, err = extentrpc.DecodeResponse(request, buffer)
 	if err != nil {
 		return extentrpc.Response{}, fmt.Errorf("node %d: %w", node, err)
 	}
@@ -161,6 +209,13 @@ func (client *Client) probeNode(node uint32) {
 		// CallNode records the outcome.
 		_, _ = client.CallNode(ctx, node, transport.LaneControl, &pb.ExtentRequest{}, nil)
 	})
+}
+
+// probeSilentNode pings less often than probeNode. A farm's machines all have batches pending at all nodes.
+func (client *Client) probeSilentNode(node uint32) {
+	if client.health.getTimeSinceSuccess(node) >= stallCheckInterval {
+		client.probeNode(node)
+	}
 }
 
 // nodeResult is the outcome of one CallNode.

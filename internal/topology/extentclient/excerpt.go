@@ -2,7 +2,6 @@ package extentclient
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -18,10 +17,9 @@ func newExcerptRead(excerpt *pb.ExtentExcerpt, class pb.Class) *pb.ExtentRead {
 
 // ReadExcerpt passes the concatenated ranges of excerpt to consume. Only those cross the WAN. data is valid only during that call.
 func (client *Client) ReadExcerpt(ctx context.Context, excerpt *pb.ExtentExcerpt, class pb.Class, consume func(data []byte)) error {
-	read := newExcerptRead(excerpt, class)
-	received, err := client.callCacheNode(ctx, &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: read}}, read, 0)
+	received, err := client.sendRead(ctx, newExcerptRead(excerpt, class))
 	if err != nil {
-		return fmt.Errorf("read an excerpt of extent %v of site %d: %w", block.GetID(excerpt.Source), excerpt.Source.Site, err)
+		return err
 	}
 	consume(received.Data)
 	received.ReleaseBuffer()

@@ -76,18 +76,27 @@ func (call failoverCall) getRequest(isHedge bool) *pb.ExtentRequest {
 }
 
 // callCacheNode sends a read or warm, which the node answers with the help of other nodes and sites. firstNode may be 0.
-func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead, firstNode uint32) (received extentrpc.Response, err error) {
+func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead, firstNode uint32) (extentrpc.Response, error) {
+	lane := extentrpc.LaneRead
+	if extentrpc.IsBackground(read.Class) || request.GetWarm() != nil {
+		lane = extentrpc.LaneBackground
+	} else if extentrpc.GetBlocks(read).GetCount() >= minStripedBlockCount {
+		lane = getStripe(read)
+	}
+	return client.callCacheNodeOnLane(ctx, request, read, firstNode, lane)
+}
+
+func getStripe(read *pb.ExtentRead) transport.Lane {
+	return extentrpc.LaneFirstStripe + transport.Lane((read.Extent.Sequence+uint64(read.FirstBlock/extentrpc.MaxReadBlockCount))%stripeCount)
+}
+
+func (client *Client) callCacheNodeOnLane(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead, firstNode uint32, lane transport.Lane) (received extentrpc.Response, err error) {
 	call := failoverCall{
-		request: request, read: read, lane: extentrpc.LaneRead, firstNode: firstNode,
+		request: request, read: read, lane: lane, firstNode: firstNode,
 		mayCrossWAN: read.Extent.Site != client.config.Site,
 		isFinal: func(err error) bool {
 			return errors.Is(err, extentrpc.ErrNotFound) || errors.Is(err, extentrpc.ErrInvalid)
 		},
-	}
-	if extentrpc.IsBackground(read.Class) || request.GetWarm() != nil {
-		call.lane = extentrpc.LaneBackground
-	} else if extentrpc.GetBlocks(read).GetCount() >= minStripedBlockCount {
-		call.lane = extentrpc.LaneFirstStripe + transport.Lane((read.Extent.Sequence+uint64(read.FirstBlock/extentrpc.MaxReadBlockCount))%stripeCount)
 	}
 	if call.lane != extentrpc.LaneBackground {
 		call.startTime = time.Now()
@@ -96,12 +105,28 @@ func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentReque
 		received, err = client.callAnyVoter(ctx, call)
 		return err
 	})
-	if byteCount := received.GetWanBytes(); byteCount > 0 {
+	reportWANBytes(ctx, read, received.GetWanBytes())
+	return received, err
+}
+
+func reportWANBytes(ctx context.Context, read *pb.ExtentRead, byteCount int64) {
+	if byteCount > 0 {
 		if observe, isSet := ctx.Value(wanObserverKey{}).(WANObserver); isSet {
 			observe(read.Extent.Site, byteCount)
 		}
 	}
-	return received, err
+}
+
+// GetFirstNode returns the voter that the processes of the site ask first for extent while it answers, or 0.
+func (client *Client) GetFirstNode(extent *pb.Extent) uint32 {
+	if nodes := client.orderVoters(extent); len(nodes) > 0 {
+		return nodes[0]
+	}
+	return 0
+}
+
+func (client *Client) orderVoters(extent *pb.Extent) []uint32 {
+	return extentrpc.MoveLast(extentrpc.OrderVoters(client.GetReplicas(extent), block.GetID(extent)), client.config.Shards.IsDegraded)
 }
 
 // CallHolder sends a read_stored or locate, which each node answers from its own disk. It does not retry.

@@ -126,6 +126,12 @@ func (table *healthTable) isSuspect(peer uint32, pingTimeout time.Duration) bool
 	return !health.silentSince.IsZero() || time.Duration(health.silentTickCount)*SuspicionTick >= pingTimeout
 }
 
+func (table *healthTable) getTimeSinceSuccess(peer uint32) time.Duration {
+	health := table.lockPeer(peer)
+	defer table.mutex.Unlock()
+	return time.Since(health.lastSuccess)
+}
+
 // getFailureDuration returns for how long the calls to peer have kept failing, or 0.
 func (table *healthTable) getFailureDuration(peer uint32) time.Duration {
 	health := table.lockPeer(peer)

@@ -30,23 +30,26 @@ const (
 	LaneFirstStripe
 )
 
-// EncodeMessage returns the parts of message with data as its data field, without copying data.
-func EncodeMessage(message interface{ MarshalVT() ([]byte, error) }, data []byte) [][]byte {
+// EncodeMessage returns the parts of message with the concatenation of data as its data field, without copying data.
+func EncodeMessage(message interface{ MarshalVT() ([]byte, error) }, data ...[]byte) [][]byte {
 	header, err := message.MarshalVT()
 	if err != nil {
 		panic(fmt.Errorf("marshal %T: %w", message, err))
 	}
-	if len(data) == 0 {
+	length := transport.NewPayload(data...).GetLength()
+	if length == 0 {
 		return [][]byte{header}
 	}
 	header = protowire.AppendTag(header, dataFieldNumber, protowire.BytesType)
-	return [][]byte{protowire.AppendVarint(header, uint64(len(data))), data}
+	return append(append(make([][]byte, 0, 1+len(data)), protowire.AppendVarint(header, uint64(length))), data...)
 }
 
 // Response is a successful pb.ExtentResponse whose Data may lie in a pooled buffer.
 type Response struct {
 	*pb.ExtentResponse
 	Buffer []byte
+	// DataParts, in a response to be sent, replace Data by their concatenation.
+	DataParts [][]byte
 	// Release, if not nil, is called instead of recycling Buffer. ReleaseBuffer must then be called exactly once.
 	Release func()
 }
@@ -86,6 +89,8 @@ func DecodeResponse(request *pb.ExtentRequest, buffer []byte) (Response, error) 
 		return received, received.GetRun(kind.Read.FirstBlock).Verify(kind.Read.Extent, GetBlocks(kind.Read))
 	case *pb.ExtentRequest_ReadStored:
 		return received, received.GetRun(kind.ReadStored.FirstBlock).Verify(kind.ReadStored.Extent, GetBlocks(kind.ReadStored))
+	case *pb.ExtentRequest_ReadBatch:
+		return received, verifyBatch(kind.ReadBatch, received)
 	case *pb.ExtentRequest_Touch:
 		expectedCount = len(kind.Touch.Claims)
 	case *pb.ExtentRequest_Inspect:
@@ -111,6 +116,9 @@ func NewReadStoredRequest(read *pb.ExtentRead) *pb.ExtentRequest {
 func GetBlocks(read *pb.ExtentRead) block.Range {
 	return block.Range{First: read.FirstBlock, End: read.EndBlock}
 }
+
+// GetReadLength returns the number of bytes of read.
+func GetReadLength(read *pb.ExtentRead) int64 { return GetBlocks(read).GetLength(read.Extent.Length) }
 
 // IsBackground reports whether no application waits for requests of class.
 func IsBackground(class pb.Class) bool { return class > pb.Class_CLASS_DEMAND }

@@ -1,0 +1,254 @@
+package extentclient
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/format"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
+)
+
+const (
+	modelNodeCount   = 10
+	modelReadLength  = 16 << 10
+	modelRoundTrip   = 2 * time.Millisecond
+	modelWANDelay    = 150 * time.Millisecond
+	modelPopularRead = 12
+)
+
+// modelSite has nodes whose links send one response at a time, and which get each extent modelWANDelay after its first read.
+type modelSite struct {
+	links [modelNodeCount + 1]modelLink
+	// isOld makes the nodes take a batch for a ping, as those of format 4 do.
+	isOld                  bool
+	callCount, copiedCount atomic.Int64
+	mutex                  sync.Mutex
+	readCounts             map[[2]uint64]int
+	arrivals               map[uint64]time.Time
+	checksums              map[uint64]uint32
+	getFirstNode           func(*pb.Extent) uint32
+}
+
+type modelLink struct {
+	bytesPerSecond int
+	turn           chan struct{}
+}
+
+func newModelSite(bytesPerSecond int) *modelSite {
+	site := &modelSite{readCounts: map[[2]uint64]int{}, arrivals: map[uint64]time.Time{}, checksums: map[uint64]uint32{}}
+	for node := range site.links {
+		site.links[node] = modelLink{bytesPerSecond, make(chan struct{}, 1)}
+	}
+	site.getFirstNode = site.newClient().GetFirstNode
+	return site
+}
+
+func (site *modelSite) newClient() *Client {
+	return NewClient(ClientConfig{Site: 1, ShardCount: 256, Shards: site, LAN: site, IsFormatActive: func(format.Version) bool { return true }})
+}
+
+func (*modelSite) GetReplicas(group uint32) *pb.ExtentReplicaSet {
+	return &pb.ExtentReplicaSet{Voters: []uint32{1 + group%modelNodeCount, 1 + (group+1)%modelNodeCount, 1 + (group+2)%modelNodeCount}}
+}
+func (*modelSite) RequestRefresh()        {}
+func (*modelSite) IsDegraded(uint32) bool { return false }
+
+var modelData = make([]byte, modelReadLength)
+
+// startRead returns when node has the extent of read, and its checksum.
+func (site *modelSite) startRead(node uint32, read *pb.ExtentRead, isCounted bool) (arrival time.Time, checksum uint32, isPopular bool) {
+	site.mutex.Lock()
+	defer site.mutex.Unlock()
+	sequence := read.Extent.Sequence
+	key := [2]uint64{uint64(node), sequence}
+	if site.arrivals[sequence].IsZero() {
+		site.arrivals[sequence], site.checksums[sequence] = time.Now().Add(modelWANDelay), block.NewRun(block.GetID(read.Extent), modelData).Checksums[0]
+	}
+	if site.readCounts[key] == 0 && node != site.getFirstNode(read.Extent) {
+		site.copiedCount.Add(1)
+	}
+	if isCounted {
+		site.readCounts[key]++
+	}
+	return site.arrivals[sequence], site.checksums[sequence], site.readCounts[key] > modelPopularRead
+}
+
+func (site *modelSite) CallNode(ctx context.Context, node uint32, _ transport.Lane, parts ...[]byte) ([]byte, error) {
+	request, response := &pb.ExtentRequest{}, &pb.ExtentResponse{}
+	time.Sleep(modelRoundTrip)
+	if err := request.UnmarshalVT(bytes.Join(parts, nil)); err != nil || request.Kind == nil || site.isOld && request.GetRead() == nil {
+		return nil, err
+	}
+	site.callCount.Add(1)
+	batch := request.GetReadBatch()
+	if batch == nil {
+		batch = &pb.ExtentReadBatch{Reads: []*pb.ExtentRead{request.GetRead()}, Waits: true}
+	}
+	arrivals, checksums, popularCount, delay := make([]time.Time, len(batch.Reads)), make([]uint32, len(batch.Reads)), 0, modelWANDelay
+	for index, read := range batch.Reads {
+		var isPopular bool
+		if arrivals[index], checksums[index], isPopular = site.startRead(node, read, !batch.IsRepeated); isPopular {
+			popularCount++
+		}
+		delay = min(delay, time.Until(arrivals[index]))
+	}
+	if response.IsPopular = 2*popularCount > len(batch.Reads); batch.Waits || response.IsPopular {
+		time.Sleep(delay)
+	}
+	for index := range batch.Reads {
+		state := pb.ExtentReadState_EXTENT_READ_STATE_PENDING
+		if time.Until(arrivals[index]) <= 0 {
+			state, response.Checksums = pb.ExtentReadState_EXTENT_READ_STATE_DONE, append(response.Checksums, checksums[index])
+		}
+		response.ReadStates, response.ReadWanBytes = append(response.ReadStates, state), append(response.ReadWanBytes, 0)
+	}
+	length := len(response.Checksums) * modelReadLength
+	if err := site.links[node].sendBytes(ctx, length); err != nil {
+		return nil, err
+	}
+	encoded := extentrpc.EncodeMessage(response, slices.Repeat([][]byte{modelData}, len(response.Checksums))...)
+	buffer := transport.GetBuffer(transport.NewPayload(encoded...).GetLength())[:0]
+	for _, part := range encoded {
+		buffer = append(buffer, part...)
+	}
+	return buffer, nil
+}
+
+func (link *modelLink) sendBytes(ctx context.Context, length int) error {
+	if length == 0 {
+		return nil
+	}
+	transport.GetBacklogFlag(ctx).Store(true)
+	select {
+	case link.turn <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	time.Sleep(time.Duration(length) * time.Second / time.Duration(link.bytesPerSecond))
+	<-link.turn
+	return nil
+}
+
+func newModelRead(index int) *pb.ExtentRead {
+	return extentrpc.NewRead(&pb.Extent{Mount: 1, Sequence: uint64(index), Length: modelReadLength, Site: 2}, block.Range{End: 1}, pb.Class_CLASS_PREFETCH)
+}
+
+// replayReads queues readCount reads in order, of which 16 MiB are unfinished at a time.
+func replayReads(t *testing.T, client *Client, readCount int) {
+	window := make(chan struct{}, 16<<20/modelReadLength)
+	var reads sync.WaitGroup
+	for index := range readCount {
+		window <- struct{}{}
+		reads.Add(1)
+		client.QueueRead(t.Context(), newModelRead(index), func(_ []byte, err error) {
+			if <-window; err != nil {
+				t.Error(err)
+			}
+			reads.Done()
+		})
+	}
+	reads.Wait()
+}
+
+// readInTurn makes readCount single reads, one at a time.
+func readInTurn(t *testing.T, client *Client, readCount int) {
+	for index := range readCount {
+		if err := client.ReadBlocks(t.Context(), newModelRead(index).Extent, block.Range{End: 1}, pb.Class_CLASS_DEMAND, func(block.Run) {}); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// runClients returns the time until the last one has finished.
+func (site *modelSite) runClients(t *testing.T, clientCount, readCount int, load func(*testing.T, *Client, int)) time.Duration {
+	start := time.Now()
+	var clients sync.WaitGroup
+	for range clientCount {
+		clients.Go(func() { load(t, site.newClient(), readCount) })
+	}
+	clients.Wait()
+	duration := time.Since(start)
+	time.Sleep(time.Minute) // The cancelled calls end.
+	t.Logf("%v, %d calls per client, %d copies", duration, site.callCount.Load()/int64(clientCount), site.copiedCount.Load())
+	return duration
+}
+
+// The links are as slow for each client as those of 1,000 machines at ten nodes of 700 MB/s.
+func TestPopularReadsFillAllLinksBesideASlowNode(t *testing.T) {
+	const clientCount, readCount, bytesPerSecond = 40, 2048, 40 * 700_000
+	for _, slowdown := range []int{1, 3, 30} {
+		synctest.Test(t, func(t *testing.T) {
+			site := newModelSite(bytesPerSecond)
+			site.links[4].bytesPerSecond /= slowdown
+			limit := time.Duration(clientCount*readCount*modelReadLength/(9*bytesPerSecond/1000+site.links[4].bytesPerSecond/1000)) * time.Millisecond
+			if duration := site.runClients(t, clientCount, readCount, replayReads); duration > limit*3/2 {
+				t.Errorf("with a node that is %d times slower, the reads took %v, expected at most 1.5 times %v", slowdown, duration, limit)
+			}
+			if callCount := site.callCount.Load() / clientCount; callCount > readCount/6 {
+				t.Errorf("a client made %d calls for %d reads, expected at most a sixth", callCount, readCount)
+			}
+		})
+	}
+}
+
+func TestPopularSingleReadsLeaveASlowNode(t *testing.T) {
+	const clientCount, readCount, bytesPerSecond = 100, 300, 10_000_000
+	synctest.Test(t, func(t *testing.T) {
+		site := newModelSite(bytesPerSecond)
+		site.runClients(t, 1, readCount, replayReads)
+		site.links[4].bytesPerSecond /= 30
+		slowNodeShare := time.Duration(clientCount*readCount*modelReadLength/modelNodeCount/site.links[4].bytesPerSecond) * time.Second
+		if duration := site.runClients(t, clientCount, readCount, readInTurn); duration > slowNodeShare/4 {
+			t.Errorf("the reads took %v, expected at most a quarter of the %v that the slow node needs for its share", duration, slowNodeShare)
+		}
+	})
+}
+
+func TestOneClientFillsTheWANWithoutCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := newModelSite(1 << 30)
+		if duration := site.runClients(t, 1, 4096, replayReads); duration > 5*modelWANDelay || site.copiedCount.Load() > 0 {
+			t.Errorf("four windows took %v and %d copies, expected at most %v and none", duration, site.copiedCount.Load(), 5*modelWANDelay)
+		}
+	})
+}
+
+func TestNodesWithoutBatchesGetSingleReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := newModelSite(1 << 30)
+		site.isOld = true
+		site.runClients(t, 1, 100, replayReads)
+	})
+}
+
+func TestPromotedReadPassesTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := newModelSite(1 << 20)
+		client, finishTimes := site.newClient(), make([]time.Time, 4096)
+		site.runClients(t, 2*modelPopularRead, 200, replayReads)
+		var promote func()
+		var reads sync.WaitGroup
+		for index := range finishTimes {
+			reads.Add(1)
+			promote = client.QueueRead(t.Context(), newModelRead(index), func([]byte, error) {
+				finishTimes[index] = time.Now()
+				reads.Done()
+			})
+		}
+		promote()
+		reads.Wait()
+		time.Sleep(time.Minute)
+		if last := len(finishTimes) - 1; !finishTimes[last].Before(finishTimes[last/4]) {
+			t.Errorf("the promoted read ended at %v, expected before the first quarter's %v", finishTimes[last], finishTimes[last/4])
+		}
+	})
+}
