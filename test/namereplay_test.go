@@ -9,12 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/simhook/simhooktest"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
 func TestOpeningASceneLooksUpTheMissingNamesOfItsWorkingSet(t *testing.T) {
 	const layerCount, missingCount = 40, 1000
 	t.Setenv("GOMAXPROCS", "4") // A mount with fewer cores looks up no names.
+	simhooktest.SetRunnableCount(t, simhooktest.IdleMachine)
 	topology := buildTopology(1, 3)
 	topology.HasMetrics = true
 	cluster := harness.StartCluster(t, topology)
@@ -49,6 +51,7 @@ func TestOpeningASceneLooksUpTheMissingNamesOfItsWorkingSet(t *testing.T) {
 func TestRepeatedVisitsFetchTheNextAttributesInAdvance(t *testing.T) {
 	const fileCount, visitedCount, minRequestCount = 100, 6, 15
 	t.Setenv("GOMAXPROCS", "4")
+	simhooktest.SetRunnableCount(t, simhooktest.IdleMachine)
 	topology := buildTopology(1, 2)
 	topology.HasMetrics = true
 	cluster := harness.StartCluster(t, topology)

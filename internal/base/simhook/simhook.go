@@ -2,9 +2,11 @@
 // clock per machine, and slows the disk of one process only for root.
 //
 // A duration is a file of nanoseconds in the machine's byte order, which both processes map.
+// The machine's load can be replaced too, since simulated machines share that of their host.
 package simhook
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"sync/atomic"
@@ -23,6 +25,12 @@ var (
 	// SyncDelay is added to each sync of a node's stores.
 	SyncDelay = Duration{Variable: "ROAMFS_SIM_DISK_FILE", valueNs: new(atomic.Int64)}
 )
+
+// LoadVariable is the environment variable that names a replacement of /proc/loadavg.
+const LoadVariable = "ROAMFS_SIM_LOAD_FILE"
+
+// GetLoadPath returns the path of /proc/loadavg or of its replacement.
+func GetLoadPath() string { return cmp.Or(os.Getenv(LoadVariable), "/proc/loadavg") }
 
 // Duration follows the file that the environment variable Variable names.
 type Duration struct {

@@ -33,13 +33,13 @@ func (fs *fileSystem) isForeignJournalCheck(request request) bool {
 	var hasJournal, hasSuperJournal bool
 	for descriptor, path := range thread.IterateDescriptors {
 		hasJournal = hasJournal || isJournalName(path) && fs.isForeignDescriptor(thread, descriptor)
-		hasSuperJournal = hasSuperJournal || superJournalPattern.MatchString(path) && fs.isForeignDescriptor(thread, descriptor)
+		hasSuperJournal = hasSuperJournal || isSuperJournalName(path) && fs.isForeignDescriptor(thread, descriptor)
 	}
 	if !hasJournal && !hasSuperJournal {
 		return false
 	}
 	name := readFirstBaseName(thread)
-	return hasJournal && superJournalPattern.MatchString(name) || hasSuperJournal && isJournalName(name)
+	return hasJournal && isSuperJournalName(name) || hasSuperJournal && isJournalName(name)
 }
 
 // isForeignDescriptor reports whether the descriptor of thread is in another file system.

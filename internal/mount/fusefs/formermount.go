@@ -43,7 +43,7 @@ func (fs *fileSystem) checkFormerMount(request request) error {
 		isProtecting := func(lock *sharedLock) bool {
 			return request.holdsLock(lock) && (!needsUpgrade || fs.journals.mayWrite(lock))
 		}
-		if (getDatabaseName(name.Name) != "" || superJournalPattern.MatchString(name.Name)) &&
+		if (getDatabaseName(name.Name) != "" || isSuperJournalName(name.Name)) &&
 			!slices.ContainsFunc(fs.listProtectingLocks(name), isProtecting) && fs.hasFormerConnection(procfs.Thread(request.Pid), name) {
 			return errFormerMount
 		}
@@ -62,7 +62,7 @@ func (fs *fileSystem) hasFormerConnection(thread procfs.Thread, journal kernelca
 		names[descriptor] = filepath.Base(strings.TrimSuffix(path, " (deleted)"))
 	}
 	databases := map[string]bool{getDatabaseName(journal.Name): true}
-	if superJournalPattern.MatchString(journal.Name) {
+	if isSuperJournalName(journal.Name) {
 		for _, name := range names {
 			databases[getDatabaseName(name)] = true
 		}

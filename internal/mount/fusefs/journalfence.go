@@ -68,7 +68,7 @@ func (fs *fileSystem) requireDatabaseLocks(ctx context.Context, names []kernelca
 func (fs *fileSystem) fenceSuperJournal(request request) error {
 	const unlinkCallNumber = 87 // This is unlink(2) of x86-64. On arm64 it is a call without a path.
 	_, name, _ := parseName[fuse.InHeader](request)
-	if !superJournalPattern.MatchString(name.Name) || !fs.journals.hasUpgradeBefore(request.Pid, math.MaxUint64) ||
+	if !isSuperJournalName(name.Name) || !fs.journals.hasUpgradeBefore(request.Pid, math.MaxUint64) ||
 		hasCallNumber(request.readSystemCall(), unlinkCallNumber, unix.SYS_UNLINKAT) {
 		return nil
 	}
@@ -94,7 +94,7 @@ func (fs *fileSystem) listProtectingLocks(name kernelcache.Name) (locks []*share
 	if databaseName := getDatabaseName(name.Name); databaseName != "" {
 		database = fs.cache.GetDentryNodeID(kernelcache.Name{DirectoryNodeID: name.DirectoryNodeID, Name: databaseName})
 	}
-	if database == 0 && !superJournalPattern.MatchString(name.Name) {
+	if database == 0 && !isSuperJournalName(name.Name) {
 		return nil
 	}
 	fs.journals.mutex.RLock()

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/simhook/simhooktest"
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 )
 
 func TestMissingNamesAreLookedUpAheadAndRecalled(t *testing.T) {
+	simhooktest.SetRunnableCount(t, simhooktest.IdleMachine)
 	mount := startMount(t, "GOMAXPROCS=8")
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"regexp"
+	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -17,6 +18,11 @@ import (
 const sqliteJournalMagic = "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"
 
 var superJournalPattern = regexp.MustCompile(`-mj[0-9A-F]{6}9[0-9A-F]{2}$`)
+
+// isSuperJournalName runs twice for each LOOKUP, so it spares most names the regular expression.
+func isSuperJournalName(name string) bool {
+	return strings.Contains(name, "-mj") && superJournalPattern.MatchString(name)
+}
 
 // clearRefusal takes a write or an exclusive lock. SQLite has one before each commit or recovery, and none between a stat and its consequence.
 func (checks *journalChecks) clearRefusal(thread uint32) {
@@ -61,7 +67,7 @@ func (fs *fileSystem) checkJournalRemoval(request request) error {
 		return nil
 	}
 	_, name, _ := parseName[fuse.InHeader](request)
-	if superJournalPattern.MatchString(name.Name) {
+	if isSuperJournalName(name.Name) {
 		return errJournalUnknown
 	}
 	entry, err := fs.backend.Lookup(uninterruptible, name.Directory, name.Name)

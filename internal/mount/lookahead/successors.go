@@ -125,7 +125,7 @@ func mayExpireAsDirectory(id uint64) bool {
 }
 
 func (workers *Workers) startWindow(ids []uint64) {
-	if len(ids) == 0 {
+	if len(ids) == 0 || workers.isSaturated() {
 		return
 	}
 	added := &window{ids: ids}

@@ -1,9 +1,14 @@
 package lookahead
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/workingset"
 )
@@ -27,4 +32,32 @@ func TestLookupsStopAtAnExistingNameAndAtASymbolicLink(t *testing.T) {
 			t.Errorf("in %q the lookups ended at %d, expected %d", path, actual, expectedUntaken)
 		}
 	}
+}
+
+func TestSaturatedMachineDelaysReplaysAndDropsOtherTasks(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minCoreCount))
+	root := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		var idleCount, startCount atomic.Int32
+		workers := NewWorkers(Mount{
+			UseOwnMount:         func(use func(string) error) error { startCount.Add(1); return use(root) },
+			CountIdleProcessors: func() int { return int(idleCount.Load()) },
+		})
+		workers.LookUpNames(".", workingset.AddName(nil, workingset.Series{Prefix: "name"}, 0))
+		workers.startWindow([]uint64{1})
+		for _, prefix := range []string{"first", "second"} {
+			for number := range 2 * minRunLength {
+				workers.RecordMissingName(1, 1, fmt.Sprintf("%s.%04d", prefix, number), true)
+			}
+		}
+		time.Sleep(time.Minute)
+		if count, taskCount := startCount.Load(), len(workers.windows)+len(workers.predictions); count != 0 || taskCount != 0 {
+			t.Errorf("a saturated machine has started %d workers and queued %d windows and predictions, expected none", count, taskCount)
+		}
+		idleCount.Store(1)
+		time.Sleep(retryInterval + 2*workerLifetime)
+		if count := startCount.Load(); count != 1 || len(workers.replays) != 0 {
+			t.Errorf("an idle processor has started %d workers and left %d replays, expected 1 and 0", count, len(workers.replays))
+		}
+	})
 }
