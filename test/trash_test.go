@@ -255,6 +255,25 @@ func checkRestoreExposesNothing(t *testing.T, local, _ string) {
 "$0" trash restore done/shot --since 1h; test "$(ls done/shot | wc -l)" = 12`)
 }
 
+func TestTrashExposesNothingWhateverTheClocksAre(t *testing.T) {
+	cluster := startClusterForUsers(t, buildTrashTopology(2))
+	top := cluster.GetPath("vancouver-1")
+	requireScript(t, top, `mkdir -p private/docs; chmod 700 private; touch private/docs/secret private/docs/later
+		"$0" hold private --at vancouver; "$0" hold private/docs --at tokyo; "$0" move private/docs --to tokyo --wait`)
+	setClocks := func(offset string) {
+		for _, node := range []string{"tokyo-1", "tokyo-2", "tokyo-3"} {
+			cluster.RunSimCommand("node", "set-clock", node, "--offset="+offset)
+		}
+	}
+	setClocks("5m")
+	requireScript(t, top, `rm private/docs/secret; chmod 755 private`)
+	setClocks("-5m")
+	requireScript(t, top, `rm private/docs/later`)
+	if output, _ := runScript(top, firstUID, `"$0" trash list . | grep -o '".*"' | xargs`); output != "./private/docs/later\n" {
+		t.Errorf("another user's list has %q, expected only the file that was removed after the chmod", output)
+	}
+}
+
 func checkTrashOutlastsSealing(t *testing.T, local, remote string) {
 	requireScript(t, local, `mkdir -p oak/textures oak/empty; echo data >oak/textures/bark; rm oak/textures/bark; "$0" seal oak --wait`)
 	expectTrash(t, remote, "oak/textures/bark removed 5")

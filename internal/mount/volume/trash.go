@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"path"
 	"slices"
 
@@ -50,8 +49,8 @@ func isSealedEntry(entry *pb.TrashEntry) bool {
 type trashSearch struct {
 	*trashIndex
 	caller *pb.Credentials
-	// exposureTimes has the latest Inode.exposure_time_ns from the root down to each directory that the search has reached.
-	exposureTimes map[uint64]int64
+	// exposures has the path of each directory that the search has reached, unless one above it was unreachable.
+	exposures map[uint64]pathExposure
 	// removedDirectories has the entry of each removed directory that the search has listed.
 	removedDirectories map[uint64]*pb.TrashEntry
 }
@@ -67,19 +66,19 @@ type trashDirectory struct {
 // startTrashSearch starts a search at or below trashPath.
 func (volume *Volume) startTrashSearch(ctx context.Context, caller *pb.Credentials, trashPath TrashPath) (*trashSearch, error) {
 	index, err := volume.loadTrashIndex(ctx)
-	search := &trashSearch{index, volume.getEffectiveCaller(caller), map[uint64]int64{}, map[uint64]*pb.TrashEntry{}}
+	search := &trashSearch{index, volume.getEffectiveCaller(caller), map[uint64]pathExposure{}, map[uint64]*pb.TrashEntry{}}
 	if err != nil || search.maySearchAnyDirectory() {
 		return search, err
 	}
 	grants, err := search.inspectDirectories(ctx, slices.DeleteFunc(slices.Clone(trashPath.Directories), fragment.IsSealed), pb.Descent_DESCENT_NONE)
-	var latestTimeNs int64
+	var exposure pathExposure
 	for _, id := range trashPath.Directories {
 		position := slices.IndexFunc(grants, func(grant *pb.Grant) bool { return grant.Inode.Id == id })
 		if position < 0 {
 			break // It is unreachable, so the times from here on are unknown.
 		}
-		latestTimeNs = max(latestTimeNs, grants[position].Inode.ExposureTimeNs)
-		search.exposureTimes[id] = latestTimeNs
+		exposure = exposure.addDirectory(grants[position].Inode)
+		search.exposures[id] = exposure
 	}
 	return search, err
 }
@@ -88,20 +87,14 @@ func (search *trashSearch) maySearchAnyDirectory() bool {
 	return permission.HasCapability(search.caller, unix.CAP_DAC_READ_SEARCH) || permission.HasCapability(search.caller, unix.CAP_DAC_OVERRIDE)
 }
 
-// getExposureTime returns the element of exposureTimes for directory, or math.MaxInt64 if that is unknown.
-func (search *trashSearch) getExposureTime(directory uint64) int64 {
-	if timeNs, isKnown := search.exposureTimes[directory]; isKnown {
-		return timeNs
-	}
-	return math.MaxInt64
-}
-
-// inheritExposureTime adds directory, which is or was in parent, to exposureTimes.
+// inheritExposureTime adds directory, which is or was in parent, to exposures.
 func (search *trashSearch) inheritExposureTime(directory *pb.Inode, parent uint64) {
-	search.exposureTimes[directory.Id] = max(search.getExposureTime(parent), directory.ExposureTimeNs)
+	if above, isKnown := search.exposures[parent]; isKnown {
+		search.exposures[directory.Id] = above.addDirectory(directory)
+	}
 }
 
-// listEntries is trashIndex.listEntries that adds the directories among the entries to exposureTimes and removedDirectories.
+// listEntries is trashIndex.listEntries that adds the directories among the entries to exposures and removedDirectories.
 func (search *trashSearch) listEntries(ctx context.Context, directories []uint64, name string) ([]*pb.TrashEntry, error) {
 	entries, err := search.trashIndex.listEntries(ctx, directories, name)
 	for _, entry := range entries {
@@ -118,7 +111,8 @@ func (search *trashSearch) listEntries(ctx context.Context, directories []uint64
 func (search *trashSearch) mayBeExposed(entry *pb.TrashEntry) bool {
 	uid := search.caller.GetUid()
 	isExempt := uid == entry.Inode.Uid || uid == entry.Uid || search.maySearchAnyDirectory()
-	return !isExempt && entry.TimeNs <= search.getExposureTime(entry.Link.Directory)
+	exposure, isKnown := search.exposures[entry.Link.Directory]
+	return !isExempt && (!isKnown || exposure.mayFollow(entry))
 }
 
 // isGranted admits the owner whatever the mode, since it could have changed that.

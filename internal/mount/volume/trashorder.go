@@ -33,8 +33,25 @@ func correctEntryTimes(entries []*pb.TrashEntry) {
 		entriesByName[name] = append(entriesByName[name], entry)
 	}
 	for _, series := range entriesByName {
+		estimateDirectoryVersions(series)
 		for pass := 0; pass < 2*len(causalOrders) && len(series) > 1; pass++ { // One order can raise a time that another passes on.
 			causalOrders[pass%len(causalOrders)].raiseTimes(series)
+		}
+	}
+}
+
+// estimateDirectoryVersions gives each truncation without a directory_version the latest earlier one at which its file had the name.
+// A name has one file at a time, so that orders it among the entries of other files.
+func estimateDirectoryVersions(series []*pb.TrashEntry) {
+	slices.SortFunc(series, func(a, b *pb.TrashEntry) int { return cmp.Compare(a.Inode.DataVersion, b.Inode.DataVersion) })
+	latestVersions := map[uint64]uint64{}
+	for _, entry := range series {
+		file, isTruncation := entry.Inode.Id, entry.Reason == pb.TrashReason_TRASH_REASON_TRUNCATED
+		if entry.DirectoryVersion == 0 && isTruncation && entry.Inode.NameVersion != 0 {
+			entry.DirectoryVersion = max(entry.Inode.NameVersion+1, latestVersions[file])
+		}
+		if isTruncation {
+			latestVersions[file] = max(latestVersions[file], entry.DirectoryVersion)
 		}
 	}
 }

@@ -36,3 +36,18 @@ func TestEntriesOfTwoSitesFollowTheVersionsOfTheirDirectory(t *testing.T) {
 		t.Errorf("the order is %v, expected %v", entries, expected)
 	}
 }
+
+func TestTruncationsAtOtherSitesFollowTheVersionsOfTheirNames(t *testing.T) {
+	makeEntry := func(site uint32, file, dataVersion, nameVersion, directoryVersion uint64, timeNs int64) *pb.TrashEntry {
+		return &pb.TrashEntry{
+			Key: &pb.TrashKey{Site: site}, Link: new(pb.ParentLink), Inode: &pb.Inode{Id: file, DataVersion: dataVersion, NameVersion: nameVersion},
+			DirectoryVersion: directoryVersion, Reason: pb.TrashReason_TRASH_REASON_TRUNCATED, TimeNs: timeNs,
+		}
+	}
+	expected := []*pb.TrashEntry{makeEntry(1, 1, 2, 2, 0, 900), makeEntry(2, 2, 2, 4, 9, 500), makeEntry(3, 2, 4, 4, 0, 300), makeEntry(4, 3, 2, 10, 0, 100)}
+	entries := slices.Clone(expected)
+	correctEntryTimes(entries)
+	if slices.SortFunc(entries, compareTrashEntries); !slices.Equal(entries, expected) {
+		t.Errorf("the order is %v, expected %v", entries, expected)
+	}
+}

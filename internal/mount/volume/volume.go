@@ -280,6 +280,7 @@ func (volume *Volume) sendMutation(ctx context.Context, mutation *pb.Mutation) (
 		}
 	}
 	volume.addAuditPaths(mutation)
+	volume.addExposureSum(mutation)
 	changes, sentAt := volume.describeChanges(mutation), clock.Now()
 	reply, err := volume.callSession(ctx, mutation)
 	if err == nil {

@@ -53,14 +53,19 @@ func (term *termContext) getTrashRetentionNs() int64 {
 	return int64(term.config.GetTrashRetention())
 }
 
-// addTrashFields gives run, which changes directory, what format 5 records of a removal or replacement.
+// addTrashFields gives run, which changes directory, what format 5 records of a removal, a replacement or a new name.
 func (term *termContext) addTrashFields(run *execution, directory uint64, mutation *pb.Mutation) {
 	isRemoval := mutation.GetRemove() != nil
-	if run.origin.TrashRetentionNs == 0 || !isRemoval && mutation.GetRename() == nil || !term.IsFormatActive(format.Version5) {
+	if run.origin.TrashRetentionNs == 0 || !isRemoval && mutation.GetRename() == nil && mutation.GetLink() == nil || !term.IsFormatActive(format.Version5) {
 		return
 	}
 	if run.origin.DirectoryVersion = term.view.GetHeader(directory).GetDataVersion() + 1; isRemoval {
 		run.operations[0].GetSetEntry().IsRemoval = true
+	}
+	for _, operation := range run.operations {
+		if change := operation.GetChangeLink(); change.GetAdded().GetDirectory() == directory && !fragment.IsDirectory(operation.Fragment) {
+			change.NameVersion = run.origin.DirectoryVersion
+		}
 	}
 }
 

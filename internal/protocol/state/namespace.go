@@ -85,6 +85,7 @@ func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error 
 	if directory.DataVersion++; operation.IsRelink && (current.Child != 0 || !edit.hasOtherName(directory.Id, entry)) {
 		directory.RelinkVersion = directory.DataVersion
 	}
+	edit.recordNameVersion(directory, entry)
 	edit.changedEntries = append(edit.changedEntries, &pb.ChildLink{Directory: directory.Id, Entry: entry})
 	timeNs := edit.getChangeTime(directory)
 	if operation.Fence != 0 {
@@ -141,6 +142,9 @@ func (edit *change) changeLink(inode *pb.Inode, operation *pb.ChangeLink) error 
 	if added := operation.Added; added != nil {
 		inode.Links = slices.Insert(inode.Links, addedIndex, added)
 		edit.addLinks(inode, added)
+	}
+	if inode.NameVersion = 0; len(inode.Links) == 1 {
+		inode.NameVersion = operation.NameVersion
 	}
 	if inode.IsLinkable {
 		inode.IsLinkable = false

@@ -60,6 +60,9 @@ func (edit *change) recordExposure(inode *pb.Inode, before permission.Attributes
 	case edit.state.IsFormatActive(format.Version5):
 		inode.OpeningTimeNs = new(fragment.GetOpeningTime(inode))
 	}
+	if edit.state.IsFormatActive(format.Version5) {
+		inode.ExposureTimeNs++ // TrashEntry.exposure_sum must change even if this clock is behind.
+	}
 	inode.ExposureTimeNs = max(inode.ExposureTimeNs, edit.timeNs)
 }
 
@@ -77,6 +80,14 @@ func (edit *change) updateRemovalRun(directory *pb.Inode, operation *pb.SetEntry
 		run.Count, run.StartTimeNs = run.Count+1, min(run.StartTimeNs, edit.timeNs)
 	default:
 		directory.RemovalRun = &pb.RemovalRun{Remover: edit.getRemover(), Count: 1, StartTimeNs: edit.timeNs}
+	}
+}
+
+// recordNameVersion follows the addition of entry to directory.
+func (edit *change) recordNameVersion(directory *pb.Inode, entry *pb.Entry) {
+	isNewFile := entry.Child != 0 && entry.Child == edit.created && !fragment.IsDirectory(entry.Child)
+	if isNewFile && edit.origin.GetTrashRetentionNs() != 0 && edit.state.IsFormatActive(format.Version5) {
+		edit.loadInode(entry.Child).NameVersion = directory.DataVersion
 	}
 }
 
@@ -120,6 +131,7 @@ func (edit *change) newTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 	if state.IsFormatActive(format.Version5) {
 		// The change that gave inode this state has made the previous entry of its name, perhaps by a clock that is ahead.
 		entry.TimeNs, entry.Inode.RemovalRun = edit.getChangeTime(inode), inode.RemovalRun.CloneVT()
+		entry.ExposureSum, entry.Inode.NameVersion = caller.GetExposureSum(), inode.NameVersion
 		keepOnlyAccessACL(entry.Directory)
 		if directory := state.GetHeader(link.Directory); directory != nil {
 			entry.DirectoryVersion = directory.DataVersion + 1

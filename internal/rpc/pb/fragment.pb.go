@@ -148,6 +148,9 @@ type Inode struct {
 	ExposureTimeNs int64 `protobuf:"fixed64,255,opt,name=exposure_time_ns,json=exposureTimeNs,proto3" json:"exposure_time_ns,omitempty"`
 	// opening_time_ns is exposure_time_ns without the moves to another parent. If it is absent, the two are equal. It needs format 5.
 	OpeningTimeNs *int64 `protobuf:"fixed64,461,opt,name=opening_time_ns,json=openingTimeNs,proto3,oneof" json:"opening_time_ns,omitempty"`
+	// name_version is a data_version that the directory of a file with one link had when the file got that name, plus 1, or 0.
+	// Only a cluster with a trash sets it. It needs format 5.
+	NameVersion uint64 `protobuf:"varint,462,opt,name=name_version,json=nameVersion,proto3" json:"name_version,omitempty"`
 	// removal_run is absent unless the latest change of the entries of this directory was a removal with a trash. It needs format 5.
 	RemovalRun *RemovalRun `protobuf:"bytes,460,opt,name=removal_run,json=removalRun,proto3" json:"removal_run,omitempty"`
 	// regainable_size is the largest size that a truncated file has had, until it has that again, and otherwise 0. No quota
@@ -475,6 +478,13 @@ func (x *Inode) GetExposureTimeNs() int64 {
 func (x *Inode) GetOpeningTimeNs() int64 {
 	if x != nil && x.OpeningTimeNs != nil {
 		return *x.OpeningTimeNs
+	}
+	return 0
+}
+
+func (x *Inode) GetNameVersion() uint64 {
+	if x != nil {
+		return x.NameVersion
 	}
 	return 0
 }
@@ -3409,8 +3419,10 @@ type ChangeLink struct {
 	RequiresNoCopy bool `protobuf:"varint,240,opt,name=requires_no_copy,json=requiresNoCopy,proto3" json:"requires_no_copy,omitempty"`
 	// incomplete_sites does so if Seal.complete_sites has one of these bits, from format version 5.
 	IncompleteSites uint32 `protobuf:"fixed32,241,opt,name=incomplete_sites,json=incompleteSites,proto3" json:"incomplete_sites,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// name_version is Inode.name_version for added.
+	NameVersion   uint64 `protobuf:"varint,460,opt,name=name_version,json=nameVersion,proto3" json:"name_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeLink) Reset() {
@@ -3481,6 +3493,13 @@ func (x *ChangeLink) GetRequiresNoCopy() bool {
 func (x *ChangeLink) GetIncompleteSites() uint32 {
 	if x != nil {
 		return x.IncompleteSites
+	}
+	return 0
+}
+
+func (x *ChangeLink) GetNameVersion() uint64 {
+	if x != nil {
+		return x.NameVersion
 	}
 	return 0
 }
@@ -3948,7 +3967,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\xed\f\n" +
+	"\x0efragment.proto\x12\x06roamfs\x1a\x10protection.proto\"\x91\r\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3996,7 +4015,8 @@ const file_fragment_proto_rawDesc = "" +
 	"isLinkable\x12$\n" +
 	"\x05quota\x18\x98\x02 \x01(\v2\r.roamfs.QuotaR\x05quota\x12)\n" +
 	"\x10exposure_time_ns\x18\xff\x01 \x01(\x10R\x0eexposureTimeNs\x12,\n" +
-	"\x0fopening_time_ns\x18\xcd\x03 \x01(\x10H\x00R\ropeningTimeNs\x88\x01\x01\x124\n" +
+	"\x0fopening_time_ns\x18\xcd\x03 \x01(\x10H\x00R\ropeningTimeNs\x88\x01\x01\x12\"\n" +
+	"\fname_version\x18\xce\x03 \x01(\x04R\vnameVersion\x124\n" +
 	"\vremoval_run\x18\xcc\x03 \x01(\v2\x12.roamfs.RemovalRunR\n" +
 	"removalRun\x12(\n" +
 	"\x0fregainable_size\x18\x99\x02 \x01(\x04R\x0eregainableSize\x123\n" +
@@ -4251,7 +4271,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x0eexpected_child\x18\x02 \x01(\x06R\rexpectedChild\x12#\n" +
 	"\rnames_created\x18\x03 \x01(\bR\fnamesCreated\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x1b\n" +
-	"\tis_relink\x18\x05 \x01(\bR\bisRelink\"\x82\x02\n" +
+	"\tis_relink\x18\x05 \x01(\bR\bisRelink\"\xa6\x02\n" +
 	"\n" +
 	"ChangeLink\x12,\n" +
 	"\aremoved\x18\x01 \x01(\v2\x12.roamfs.ParentLinkR\aremoved\x12(\n" +
@@ -4260,7 +4280,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\vis_replaced\x18\xfa\x01 \x01(\bR\n" +
 	"isReplaced\x12)\n" +
 	"\x10requires_no_copy\x18\xf0\x01 \x01(\bR\x0erequiresNoCopy\x12*\n" +
-	"\x10incomplete_sites\x18\xf1\x01 \x01(\aR\x0fincompleteSites\"X\n" +
+	"\x10incomplete_sites\x18\xf1\x01 \x01(\aR\x0fincompleteSites\x12\"\n" +
+	"\fname_version\x18\xcc\x03 \x01(\x04R\vnameVersion\"X\n" +
 	"\fPublishDraft\x12&\n" +
 	"\x04link\x18\x01 \x01(\v2\x12.roamfs.ParentLinkR\x04link\x12 \n" +
 	"\x04seal\x18\x02 \x01(\v2\f.roamfs.SealR\x04seal\"x\n" +

@@ -59,6 +59,7 @@ func (m *Inode) CloneVT() *Inode {
 	r.IsLinkable = m.IsLinkable
 	r.Quota = m.Quota.CloneVT()
 	r.ExposureTimeNs = m.ExposureTimeNs
+	r.NameVersion = m.NameVersion
 	r.RemovalRun = m.RemovalRun.CloneVT()
 	r.RegainableSize = m.RegainableSize
 	r.RegainableHoleBytes = m.RegainableHoleBytes
@@ -1157,6 +1158,7 @@ func (m *ChangeLink) CloneVT() *ChangeLink {
 	r.IsReplaced = m.IsReplaced
 	r.RequiresNoCopy = m.RequiresNoCopy
 	r.IncompleteSites = m.IncompleteSites
+	r.NameVersion = m.NameVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1368,6 +1370,13 @@ func (m *Inode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NameVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NameVersion))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.OpeningTimeNs != nil {
 		i -= 8
@@ -4655,6 +4664,13 @@ func (m *ChangeLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NameVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NameVersion))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.IsReplaced {
 		i--
 		if m.IsReplaced {
@@ -5290,6 +5306,9 @@ func (m *Inode) SizeVT() (n int) {
 	}
 	if m.OpeningTimeNs != nil {
 		n += 10
+	}
+	if m.NameVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NameVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6501,6 +6520,9 @@ func (m *ChangeLink) SizeVT() (n int) {
 	}
 	if m.IsReplaced {
 		n += 3
+	}
+	if m.NameVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NameVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7745,6 +7767,25 @@ func (m *Inode) UnmarshalVT(dAtA []byte) error {
 			v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.OpeningTimeNs = &v
+		case 462:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameVersion", wireType)
+			}
+			m.NameVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NameVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13775,6 +13816,25 @@ func (m *ChangeLink) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReplaced = bool(v != 0)
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameVersion", wireType)
+			}
+			m.NameVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NameVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15700,6 +15760,25 @@ func (m *Inode) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.OpeningTimeNs = &v
+		case 462:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameVersion", wireType)
+			}
+			m.NameVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NameVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21701,6 +21780,25 @@ func (m *ChangeLink) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReplaced = bool(v != 0)
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameVersion", wireType)
+			}
+			m.NameVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NameVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2428,7 +2428,9 @@ type Credentials struct {
 	Umask uint32 `protobuf:"varint,260,opt,name=umask,proto3" json:"umask,omitempty"`
 	// locked_file, if not 0, is a file in the directory of a Remove on which the process has an exclusive lock. The removed
 	// file is that one, or has been modified under that lock. It becomes TrashEntry.locked_file.
-	LockedFile    uint64 `protobuf:"fixed64,330,opt,name=locked_file,json=lockedFile,proto3" json:"locked_file,omitempty"`
+	LockedFile uint64 `protobuf:"fixed64,330,opt,name=locked_file,json=lockedFile,proto3" json:"locked_file,omitempty"`
+	// exposure_sum becomes TrashEntry.exposure_sum. From format version 5.
+	ExposureSum   int64 `protobuf:"fixed64,461,opt,name=exposure_sum,json=exposureSum,proto3" json:"exposure_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2550,6 +2552,13 @@ func (x *Credentials) GetUmask() uint32 {
 func (x *Credentials) GetLockedFile() uint64 {
 	if x != nil {
 		return x.LockedFile
+	}
+	return 0
+}
+
+func (x *Credentials) GetExposureSum() int64 {
+	if x != nil {
+		return x.ExposureSum
 	}
 	return 0
 }
@@ -6148,7 +6157,7 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x18\x02 \x03(\x04R\n" +
 	"unresolved\x12 \n" +
-	"\vunconfirmed\x18\x03 \x03(\x04R\vunconfirmed\"\xae\x03\n" +
+	"\vunconfirmed\x18\x03 \x03(\x04R\vunconfirmed\"\xd2\x03\n" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
@@ -6166,7 +6175,8 @@ const file_message_proto_rawDesc = "" +
 	"\aprocess\x18\xfa\x01 \x01(\x06R\aprocess\x12\x15\n" +
 	"\x05umask\x18\x84\x02 \x01(\rR\x05umask\x12 \n" +
 	"\vlocked_file\x18\xca\x02 \x01(\x06R\n" +
-	"lockedFile\"Y\n" +
+	"lockedFile\x12\"\n" +
+	"\fexposure_sum\x18\xcd\x03 \x01(\x10R\vexposureSum\"Y\n" +
 	"\rUserNamespace\x12#\n" +
 	"\x04uids\x18\x01 \x03(\v2\x0f.roamfs.IDRangeR\x04uids\x12#\n" +
 	"\x04gids\x18\x02 \x03(\v2\x0f.roamfs.IDRangeR\x04gids\"5\n" +

@@ -794,6 +794,7 @@ func (m *Credentials) CloneVT() *Credentials {
 	r.Process = m.Process
 	r.Umask = m.Umask
 	r.LockedFile = m.LockedFile
+	r.ExposureSum = m.ExposureSum
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -4594,6 +4595,14 @@ func (m *Credentials) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExposureSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExposureSum))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe9
 	}
 	if m.LockedFile != 0 {
 		i -= 8
@@ -9109,6 +9118,9 @@ func (m *Credentials) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Umask))
 	}
 	if m.LockedFile != 0 {
+		n += 10
+	}
+	if m.ExposureSum != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -15917,6 +15929,16 @@ func (m *Credentials) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LockedFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 461:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExposureSum", wireType)
+			}
+			m.ExposureSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExposureSum = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -28566,6 +28588,16 @@ func (m *Credentials) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LockedFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 461:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExposureSum", wireType)
+			}
+			m.ExposureSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExposureSum = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

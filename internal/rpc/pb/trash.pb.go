@@ -168,8 +168,11 @@ type TrashEntry struct {
 	// directory_version exceeds the Inode.data_version that link.directory had before the change by 1. It is 0 for a truncation in a shard that does not own that.
 	// It orders the entries of a name without a clock.
 	DirectoryVersion uint64 `protobuf:"varint,465,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// exposure_sum adds, with overflow, each Inode.exposure_time_ns that the remover's mount knew of link.directory and its ancestors.
+	// While those have that sum, none of them has changed after the entry, whatever the clocks say.
+	ExposureSum   int64 `protobuf:"fixed64,466,opt,name=exposure_sum,json=exposureSum,proto3" json:"exposure_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrashEntry) Reset() {
@@ -331,6 +334,13 @@ func (x *TrashEntry) GetForeignBytes() []uint64 {
 func (x *TrashEntry) GetDirectoryVersion() uint64 {
 	if x != nil {
 		return x.DirectoryVersion
+	}
+	return 0
+}
+
+func (x *TrashEntry) GetExposureSum() int64 {
+	if x != nil {
+		return x.ExposureSum
 	}
 	return 0
 }
@@ -1460,7 +1470,7 @@ var File_trash_proto protoreflect.FileDescriptor
 
 const file_trash_proto_rawDesc = "" +
 	"\n" +
-	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xd6\x05\n" +
+	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xfa\x05\n" +
 	"\n" +
 	"TrashEntry\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.roamfs.TrashKeyR\x03key\x12&\n" +
@@ -1483,7 +1493,8 @@ const file_trash_proto_rawDesc = "" +
 	"\fis_discarded\x18\xce\x03 \x01(\bR\visDiscarded\x12@\n" +
 	"\x0elinked_content\x18\xcf\x03 \x01(\v2\x18.roamfs.LinkedContentKeyR\rlinkedContent\x12$\n" +
 	"\rforeign_bytes\x18\xd0\x03 \x03(\x04R\fforeignBytes\x12,\n" +
-	"\x11directory_version\x18\xd1\x03 \x01(\x04R\x10directoryVersion\"K\n" +
+	"\x11directory_version\x18\xd1\x03 \x01(\x04R\x10directoryVersion\x12\"\n" +
+	"\fexposure_sum\x18\xd2\x03 \x01(\x10R\vexposureSum\"K\n" +
 	"\x10LinkedContentKey\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fdata_version\x18\x02 \x01(\x04R\vdataVersion\"k\n" +

@@ -43,6 +43,7 @@ func (m *TrashEntry) CloneVT() *TrashEntry {
 	r.IsDiscarded = m.IsDiscarded
 	r.LinkedContent = m.LinkedContent.CloneVT()
 	r.DirectoryVersion = m.DirectoryVersion
+	r.ExposureSum = m.ExposureSum
 	if rhs := m.ForeignBytes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -545,6 +546,14 @@ func (m *TrashEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExposureSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExposureSum))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.DirectoryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryVersion))
@@ -1951,6 +1960,9 @@ func (m *TrashEntry) SizeVT() (n int) {
 	if m.DirectoryVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryVersion))
 	}
+	if m.ExposureSum != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2929,6 +2941,16 @@ func (m *TrashEntry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 466:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExposureSum", wireType)
+			}
+			m.ExposureSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExposureSum = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6011,6 +6033,16 @@ func (m *TrashEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 466:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExposureSum", wireType)
+			}
+			m.ExposureSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExposureSum = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
