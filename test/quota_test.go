@@ -233,6 +233,23 @@ func TestScheduledSnapshotBecomesNoOrdinaryTreeAtAQuota(t *testing.T) {
 	requireScript(t, show, `"$0" unseal --remove *Z-tree`)
 }
 
+func TestUsersSnapshotCountsOnceItsTreeIsRemoved(t *testing.T) {
+	top := startClusterForUsers(t, buildTrashTopology(1)).GetPath("vancouver-1")
+	requireScript(t, top, fmt.Sprintf(`mkdir -p show/shot show/snapshots; head -c 100000 /dev/zero >show/shot/cache; chown -R %d show`, firstUID))
+	if output, isSuccess := runScript(top+"/show", firstUID, `"$0" protect shot --into snapshots`); !isSuccess {
+		t.Fatal(output)
+	}
+	harness.WaitUntil(t, "the policy knows its snapshot", func() error {
+		if output, _ := runScript(top, 0, `"$0" status .`); !strings.Contains(output, "10m0s  1 ") {
+			return errors.New(output)
+		}
+		return nil
+	})
+	waitForUsage(t, top+"/show/snapshots", 0, 1, map[string]uint64{})
+	requireScript(t, top, `rm -r show/shot`)
+	waitForUsage(t, top+"/show/snapshots", 1, 1, map[string]uint64{"vancouver": 100000})
+}
+
 // Both commands involve only vancouver's files and directories.
 func TestCutOfAnotherSiteEndsNoQuotaAndNoForcedRestore(t *testing.T) {
 	cluster := startClusterForUsers(t, buildTrashTopology(2))

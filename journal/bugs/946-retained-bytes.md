@@ -6,8 +6,10 @@
 
 **Fix.** The count comes from the policy's previous snapshot. The schedule clears that of the oldest one with the operation `clear_retained`.
 
-**Open.** The snapshots of a removed tree do not count what the newest has, because no schedule remains to change them. A subdirectory that is sealed in place has new IDs, and counts twice until the earlier snapshots expire.
+When a policy ends, its node marks the newest snapshot with `retain_tree`, which then counts in full. A file with a new ID and the same extents, as after a seal, retains nothing.
+
+**What remains.** A node that stops just as the policy ends sets no mark. Files of up to 64 KiB in a sealed subdirectory count twice, as they are stored twice.
 
 **Cost.** One log entry for each expiry of a user's policy with changes, and a second manifest to read after a manual snapshot.
 
-**Test.** `TestRetainedBytesIgnoreAManualBase`, `TestOldestSnapshotRetainsNothing`.
+**Test.** `TestRetainedBytesIgnoreAManualBase`, `TestOldestSnapshotRetainsNothing`, `TestUsersSnapshotCountsOnceItsTreeIsRemoved`, `TestFileWithAnotherIDAndTheSameExtentsRetainsNothing`.

@@ -44,6 +44,9 @@ type Protector struct {
 	logger        *slog.Logger
 	snapshotSlots volume.SnapshotSlots
 	goroutines    sync.WaitGroup
+	// lifetime ends at Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 
 	mutex sync.Mutex
 	// workers is indexed by directory. It is nil after Close.
@@ -61,7 +64,9 @@ type worker struct {
 
 // New takes the cluster file and the credentials of the node.
 func New(config *cluster.Config, credentials *pki.Credentials, logger *slog.Logger) *Protector {
+	lifetime, endLifetime := context.WithCancel(context.Background())
 	return &Protector{
+		lifetime: lifetime, endLifetime: endLifetime,
 		connections: connectionPool[*session.Connection]{
 			connect: func() (*session.Connection, error) { return session.ConnectAsNode(config, credentials, logger) },
 		},
@@ -95,7 +100,7 @@ func (protector *Protector) SetDirectories(directories []*pb.Inode) {
 }
 
 func (protector *Protector) startWorkerLocked(directory uint64, policy *pb.Protection) {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(protector.lifetime)
 	started := &worker{policy: policy, stop: cancel, isStarted: make(chan struct{})}
 	protector.workers[directory] = started
 	protector.goroutines.Go(func() { protector.runSchedule(ctx, directory, started) })
@@ -114,15 +119,13 @@ func (protector *Protector) runSchedule(ctx context.Context, directory uint64, r
 	var loggedFailure string
 	for ctx.Err() == nil {
 		if client == nil {
-			connection, release, err := protector.connections.acquireConnection()
-			if err != nil {
+			var err error
+			if client, releaseConnection, err = protector.openVolume(); err != nil {
 				protector.logger.Error("cannot take scheduled snapshots", "error", err)
 				markStarted()
 				_ = clock.SleepFor(ctx, connectRetryDelay) // The loop checks ctx.
 				continue
 			}
-			releaseConnection = release
-			client = volume.New(volume.Config{Connection: connection, MetadataCacheBytes: volumeCacheBytes, BlockCacheBytes: volumeCacheBytes})
 		}
 		delay, err := client.RunScheduleStep(ctx, schedule, protector.snapshotSlots)
 		switch {
@@ -144,6 +147,28 @@ func (protector *Protector) runSchedule(ctx context.Context, directory uint64, r
 	if client != nil {
 		closeVolume(client, releaseConnection)
 	}
+	if markStarted(); schedule.NeedsLastStep() && protector.lifetime.Err() == nil {
+		if err := protector.runLastStep(schedule); err != nil {
+			protector.logger.Warn("cannot make quotas count the last snapshot of an ended policy", "error", err)
+		}
+	}
+}
+
+func (protector *Protector) runLastStep(schedule *sealedtree.Schedule) error {
+	client, releaseConnection, err := protector.openVolume()
+	if err != nil {
+		return err
+	}
+	defer closeVolume(client, releaseConnection)
+	return client.RunLastScheduleStep(protector.lifetime, schedule)
+}
+
+func (protector *Protector) openVolume() (client *volume.Volume, releaseConnection func(), err error) {
+	connection, releaseConnection, err := protector.connections.acquireConnection()
+	if err != nil {
+		return nil, nil, err
+	}
+	return volume.New(volume.Config{Connection: connection, MetadataCacheBytes: volumeCacheBytes, BlockCacheBytes: volumeCacheBytes}), releaseConnection, nil
 }
 
 func closeVolume(client *volume.Volume, releaseConnection func()) {
@@ -172,9 +197,7 @@ func (protector *Protector) ListStatuses(ctx context.Context) (statuses []*pb.Pr
 // Close stops all policies. The shards remove an unfinished snapshot.
 func (protector *Protector) Close() {
 	protector.mutex.Lock()
-	for _, running := range protector.workers {
-		running.stop()
-	}
+	protector.endLifetime()
 	protector.workers = nil
 	protector.mutex.Unlock()
 	protector.goroutines.Wait()

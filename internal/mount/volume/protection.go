@@ -85,6 +85,11 @@ func (volume *Volume) RunScheduleStep(ctx context.Context, schedule *sealedtree.
 	return schedule.RunStep(scheduleCluster{&treeCluster{volume: volume, ctx: ctx}, snapshotSlots})
 }
 
+// RunLastScheduleStep is sealedtree.Schedule.RunLastStep.
+func (volume *Volume) RunLastScheduleStep(ctx context.Context, schedule *sealedtree.Schedule) error {
+	return schedule.RunLastStep(scheduleCluster{treeCluster: &treeCluster{volume: volume, ctx: ctx}})
+}
+
 // scheduleCluster implements sealedtree.ScheduleCluster for one step.
 type scheduleCluster struct {
 	*treeCluster

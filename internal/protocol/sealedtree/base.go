@@ -1,7 +1,10 @@
 package sealedtree
 
 import (
+	"encoding/binary"
 	"math"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -30,6 +33,8 @@ type baseNode struct {
 	packedContent     *pb.Slice
 	dataVersion, size uint64
 	mtimeNs           int64
+	// extentsHash is the result of hashExtents.
+	extentsHash uint64
 }
 
 // loadBase returns the first usable one of the sealed roots in candidates.
@@ -52,7 +57,7 @@ func indexBase(tree *Tree, home uint32) *baseSnapshot {
 	base := &baseSnapshot{tree: tree, home: home, nodes: map[uint64]baseNode{}, packSites: map[fragment.ExtentID]uint32{}}
 	usedBytes := map[fragment.ExtentID]uint64{}
 	err := tree.visitNodes(func(index int, node *pb.SealedNode) {
-		indexed := baseNode{index: index, dataVersion: node.SourceDataVersion, size: node.Inode.Size, mtimeNs: node.Inode.MtimeNs}
+		indexed := baseNode{index: index, dataVersion: node.SourceDataVersion, size: node.Inode.Size, mtimeNs: node.Inode.MtimeNs, extentsHash: hashExtents(node.Inode)}
 		if isRegular(node.Inode) {
 			indexed.content, indexed.packedContent = node.Content, node.PackedContent
 			base.manifestContentBytes += len(node.Content)
@@ -117,10 +122,35 @@ func (build *builder) loadPreviousSnapshot() *baseSnapshot {
 	}
 }
 
+// hashExtents is equal for the files of one size that have the same ranges of the same extents. It is 0 for a file without any.
+func hashExtents(file *pb.Inode) uint64 {
+	if len(file.GetSlices()) == 0 {
+		return 0
+	}
+	encoded := binary.AppendUvarint(nil, file.Size)
+	for _, slice := range file.Slices {
+		for _, field := range []uint64{slice.Extent.GetMount(), slice.Extent.GetSequence(), slice.FileOffset, uint64(slice.ExtentOffset), uint64(slice.Length)} {
+			encoded = binary.AppendUvarint(encoded, field)
+		}
+	}
+	return xxh3.Hash(encoded)
+}
+
 // recordRetained adds to mark the nodes of the base that the walked tree, whose nodes bySource has, lacks or has changed.
+// A file that a seal, an unseal or a restore has given another ID is not lacking if it has the same extents.
 func (base *baseSnapshot) recordRetained(mark *pb.ScheduledSnapshot, bySource map[uint64]*builtNode) {
+	newFileCounts := map[uint64]int{}
+	for source, current := range bySource {
+		if _, isKnown := base.nodes[source]; !isKnown && len(base.nodes) > 0 && current.omission == nil {
+			newFileCounts[hashExtents(current.GetInode())]++
+		}
+	}
 	for source, earlier := range base.nodes {
 		current := bySource[source]
+		if current == nil && earlier.extentsHash != 0 && newFileCounts[earlier.extentsHash] > 0 {
+			newFileCounts[earlier.extentsHash]--
+			continue
+		}
 		if current == nil {
 			mark.RetainedFileCount++
 		}

@@ -235,14 +235,41 @@ func (step *scheduleStep) clearOldestRetained() error {
 	}
 	oldest := step.own[0]
 	mark := oldest.seal.Scheduled
-	if mark.RetainedBytes|mark.RetainedFileCount == 0 {
+	if mark.RetainedBytes|mark.RetainedFileCount == 0 && !mark.IsLast {
 		return nil
 	}
 	change := &pb.Operation{Fragment: oldest.root, Kind: &pb.Operation_ClearRetained{ClearRetained: true}}
 	if _, err := step.cluster.Mutate(&pb.Mutation{Credentials: step.caller, Kind: &pb.Mutation_Update{Update: change}}); err != nil && !errors.Is(err, syscall.ESTALE) {
 		return fmt.Errorf("update the usage of %q: %w", mark.Name, err)
 	}
-	mark.RetainedBytes, mark.RetainedFileCount = 0, 0
+	mark.RetainedBytes, mark.RetainedFileCount, mark.IsLast = 0, 0, false
+	return nil
+}
+
+// NeedsLastStep reports whether the schedule has a snapshot that quotas count.
+func (schedule *Schedule) NeedsLastStep() bool {
+	return schedule.newestRoot != 0 && state.GetProtectionCaller(schedule.status.Protection).Uid != 0
+}
+
+// RunLastStep follows the last RunStep. If no other schedule continues the series of snapshots, it makes quotas count all that the newest has.
+func (schedule *Schedule) RunLastStep(cluster ScheduleCluster) error {
+	if !schedule.NeedsLastStep() || !cluster.IsFormatActive(format.Version5) {
+		return nil
+	}
+	ended := schedule.status.Protection
+	caller := state.GetProtectionCaller(ended)
+	source, _, err := inspectFragment(cluster, schedule.source)
+	if err != nil && !errors.Is(err, syscall.ESTALE) {
+		return err
+	}
+	if current := source.GetProtection(); current != nil && !state.IsOrphan(source) &&
+		current.SnapshotDirectory == ended.SnapshotDirectory && state.GetProtectionCaller(current).Uid == caller.Uid {
+		return nil
+	}
+	change := &pb.Operation{Fragment: schedule.newestRoot, Kind: &pb.Operation_RetainTree{RetainTree: true}}
+	if _, err := cluster.Mutate(&pb.Mutation{Credentials: caller, Kind: &pb.Mutation_Update{Update: change}}); !errors.Is(err, syscall.ESTALE) {
+		return err
+	}
 	return nil
 }
 

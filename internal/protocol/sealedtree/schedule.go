@@ -59,6 +59,8 @@ type Schedule struct {
 	status *pb.ProtectionStatus
 	// snapshots has the inspected sealed trees of the snapshot directory, by root.
 	snapshots map[uint64]*scheduledSnapshot
+	// newestRoot is that of the policy's newest snapshot, or 0.
+	newestRoot uint64
 	// snapshotErr is the result of the last attempt to take a snapshot. The next one does not start before nextAttempt.
 	snapshotErr error
 	nextAttempt clock.Instant
@@ -216,6 +218,9 @@ func (step *scheduleStep) recordRecoveryPoint() {
 		}
 	} else if step.targetErr == nil {
 		status.RecoverySnapshot, status.RecoveryPointNs = nil, 0
+	}
+	if len(step.own) > 0 {
+		step.newestRoot = step.own[len(step.own)-1].root
 	}
 	status.SnapshotCount, status.NewestSnapshot, status.PreLossSnapshots = uint32(len(step.own)), step.getNewestSeal().GetScheduled(), nil
 	for _, snapshot := range step.listPreLossSnapshots() {

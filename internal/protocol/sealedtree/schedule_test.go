@@ -115,3 +115,17 @@ func TestSnapshotThatTheRepairNamesKeepsItsPath(t *testing.T) {
 		t.Errorf("the mutations are %v after the error %v, expected that only the last snapshot before the removal stays", cluster.mutations, err)
 	}
 }
+
+func TestFileWithAnotherIDAndTheSameExtentsRetainsNothing(t *testing.T) {
+	makeFile := func(sequence uint64) *pb.Inode {
+		return &pb.Inode{Size: 100, Slices: []*pb.Slice{{Length: 100, Extent: &pb.Extent{Mount: 1, Sequence: sequence}}}}
+	}
+	earlier := baseNode{size: 100, extentsHash: hashExtents(makeFile(0))}
+	for sequence, expected := range []uint64{100, 200} {
+		mark := new(pb.ScheduledSnapshot)
+		base := &baseSnapshot{nodes: map[uint64]baseNode{1: earlier, 2: earlier}}
+		if base.recordRetained(mark, map[uint64]*builtNode{3: {SealedNode: &pb.SealedNode{Inode: makeFile(uint64(sequence))}}}); mark.RetainedBytes != expected {
+			t.Errorf("beside a new file with extent %d, %d bytes are retained, expected %d", sequence, mark.RetainedBytes, expected)
+		}
+	}
+}

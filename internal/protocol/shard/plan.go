@@ -242,6 +242,8 @@ func checkUpdate(operation *pb.Operation) syscall.Errno {
 			max(kind.SetQuota.GetByteLimit(), kind.SetQuota.GetFileLimit()) <= math.MaxInt64
 	case *pb.Operation_SetGuard:
 		isValid = kind.SetGuard != nil && fragment.IsSealedRoot(operation.Fragment)
+	case *pb.Operation_RetainTree:
+		isValid = kind.RetainTree && fragment.IsSealedRoot(operation.Fragment)
 	case *pb.Operation_ClearRetained:
 		isValid = kind.ClearRetained && fragment.IsSealedRoot(operation.Fragment)
 	case *pb.Operation_SetCopies:

@@ -101,6 +101,6 @@ func areValidXattrs(xattrs []*pb.Xattr) bool {
 func hasVersion5Snapshot(mutation *pb.Mutation) bool {
 	publish := mutation.GetPublish()
 	mark := publish.GetSeal().GetScheduled()
-	return mutation.GetUpdate().GetSetGuard() != nil || mutation.GetUpdate().GetClearRetained() || publish.GetIncompleteSites() != 0 ||
+	return mutation.GetUpdate().GetSetGuard() != nil || mutation.GetUpdate().GetClearRetained() || mutation.GetUpdate().GetRetainTree() || publish.GetIncompleteSites() != 0 ||
 		mark != nil && !proto.Equal(mark, &pb.ScheduledSnapshot{Source: mark.Source, Name: mark.Name, StartTimeNs: mark.StartTimeNs, Order: mark.Order})
 }

@@ -179,6 +179,8 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 		return edit.setProtection(inode.Inode, kind.SetProtection)
 	case *pb.Operation_SetGuard:
 		return setGuard(inode.Inode, kind.SetGuard)
+	case *pb.Operation_RetainTree:
+		return retainTree(inode.Inode)
 	case *pb.Operation_ClearRetained:
 		return clearRetained(inode.Inode)
 	case *pb.Operation_SetQuota:

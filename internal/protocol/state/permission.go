@@ -47,7 +47,7 @@ func CheckPermission(caller *pb.Credentials, inode *pb.Inode, operation *pb.Oper
 		if caller.IsSquashed || caller.Uid != 0 {
 			return syscall.EPERM
 		}
-	case *pb.Operation_SetGuard, *pb.Operation_ClearRetained:
+	case *pb.Operation_SetGuard, *pb.Operation_ClearRetained, *pb.Operation_RetainTree:
 		if caller.Uid != 0 && caller.Uid != inode.Seal.GetUid() {
 			return syscall.EPERM
 		}

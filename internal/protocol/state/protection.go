@@ -117,7 +117,16 @@ func clearRetained(root *pb.Inode) error {
 	if mark == nil {
 		return syscall.EINVAL
 	}
-	mark.RetainedBytes, mark.RetainedFileCount = 0, 0
+	mark.RetainedBytes, mark.RetainedFileCount, mark.IsLast = 0, 0, false
+	return nil
+}
+
+func retainTree(root *pb.Inode) error {
+	mark := root.Seal.GetScheduled()
+	if mark == nil {
+		return syscall.EINVAL
+	}
+	mark.IsLast = true
 	return nil
 }
 
@@ -154,6 +163,10 @@ func measureSealedRoot(root *pb.Inode) Totals {
 	case root.Seal.Uid == 0:
 		return Totals{}
 	default:
-		return Totals{ByteCount: int64(min(mark.RetainedBytes, math.MaxInt64)), FileCount: int64(min(mark.RetainedFileCount, fragment.MaxSealedNodeCount))}
+		retained := Totals{ByteCount: int64(min(mark.RetainedBytes, math.MaxInt64)), FileCount: int64(min(mark.RetainedFileCount, fragment.MaxSealedNodeCount))}
+		if mark.IsLast {
+			return retained.Add(GetSealedTotals(root.Seal))
+		}
+		return retained
 	}
 }

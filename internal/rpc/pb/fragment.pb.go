@@ -1926,6 +1926,7 @@ type Operation struct {
 	//	*Operation_SetProtection
 	//	*Operation_SetGuard
 	//	*Operation_ClearRetained
+	//	*Operation_RetainTree
 	//	*Operation_WriteThrough
 	//	*Operation_Settle
 	//	*Operation_CommitLocks
@@ -2100,6 +2101,15 @@ func (x *Operation) GetClearRetained() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_ClearRetained); ok {
 			return x.ClearRetained
+		}
+	}
+	return false
+}
+
+func (x *Operation) GetRetainTree() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_RetainTree); ok {
+			return x.RetainTree
 		}
 	}
 	return false
@@ -2359,6 +2369,11 @@ type Operation_ClearRetained struct {
 	ClearRetained bool `protobuf:"varint,242,opt,name=clear_retained,json=clearRetained,proto3,oneof"`
 }
 
+type Operation_RetainTree struct {
+	// retain_tree sets ScheduledSnapshot.is_last, from format version 5.
+	RetainTree bool `protobuf:"varint,243,opt,name=retain_tree,json=retainTree,proto3,oneof"`
+}
+
 type Operation_WriteThrough struct {
 	WriteThrough *WriteThrough `protobuf:"bytes,110,opt,name=write_through,json=writeThrough,proto3,oneof"`
 }
@@ -2451,6 +2466,8 @@ func (*Operation_SetProtection) isOperation_Kind() {}
 func (*Operation_SetGuard) isOperation_Kind() {}
 
 func (*Operation_ClearRetained) isOperation_Kind() {}
+
+func (*Operation_RetainTree) isOperation_Kind() {}
 
 func (*Operation_WriteThrough) isOperation_Kind() {}
 
@@ -4143,7 +4160,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\x83\x0f\n" +
+	"sourceSite\"\xa7\x0f\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -4157,7 +4174,9 @@ const file_fragment_proto_rawDesc = "" +
 	"set_copies\x182 \x01(\v2\x11.roamfs.SetCopiesH\x00R\tsetCopies\x12?\n" +
 	"\x0eset_protection\x18\xf0\x01 \x01(\v2\x15.roamfs.SetProtectionH\x00R\rsetProtection\x123\n" +
 	"\tset_guard\x18\xf1\x01 \x01(\v2\x13.roamfs.AccessGuardH\x00R\bsetGuard\x12(\n" +
-	"\x0eclear_retained\x18\xf2\x01 \x01(\bH\x00R\rclearRetained\x12;\n" +
+	"\x0eclear_retained\x18\xf2\x01 \x01(\bH\x00R\rclearRetained\x12\"\n" +
+	"\vretain_tree\x18\xf3\x01 \x01(\bH\x00R\n" +
+	"retainTree\x12;\n" +
 	"\rwrite_through\x18n \x01(\v2\x14.roamfs.WriteThroughH\x00R\fwriteThrough\x12(\n" +
 	"\x06settle\x18x \x01(\v2\x0e.roamfs.SettleH\x00R\x06settle\x128\n" +
 	"\fcommit_locks\x18o \x01(\v2\x13.roamfs.CommitLocksH\x00R\vcommitLocks\x128\n" +
@@ -4467,6 +4486,7 @@ func file_fragment_proto_init() {
 		(*Operation_SetProtection)(nil),
 		(*Operation_SetGuard)(nil),
 		(*Operation_ClearRetained)(nil),
+		(*Operation_RetainTree)(nil),
 		(*Operation_WriteThrough)(nil),
 		(*Operation_Settle)(nil),
 		(*Operation_CommitLocks)(nil),

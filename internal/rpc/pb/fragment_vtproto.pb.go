@@ -691,6 +691,15 @@ func (m *Operation_ClearRetained) CloneVT() isOperation_Kind {
 	return r
 }
 
+func (m *Operation_RetainTree) CloneVT() isOperation_Kind {
+	if m == nil {
+		return (*Operation_RetainTree)(nil)
+	}
+	r := new(Operation_RetainTree)
+	r.RetainTree = m.RetainTree
+	return r
+}
+
 func (m *Operation_WriteThrough) CloneVT() isOperation_Kind {
 	if m == nil {
 		return (*Operation_WriteThrough)(nil)
@@ -3720,6 +3729,25 @@ func (m *Operation_ClearRetained) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	dAtA[i] = 0x90
 	return len(dAtA) - i, nil
 }
+func (m *Operation_RetainTree) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_RetainTree) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.RetainTree {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0xf
+	i--
+	dAtA[i] = 0x98
+	return len(dAtA) - i, nil
+}
 func (m *Operation_CheckCreation) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -6156,6 +6184,15 @@ func (m *Operation_SetGuard) SizeVT() (n int) {
 	return n
 }
 func (m *Operation_ClearRetained) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
+func (m *Operation_RetainTree) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -11646,6 +11683,27 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &Operation_ClearRetained{ClearRetained: b}
+		case 243:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainTree", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &Operation_RetainTree{RetainTree: b}
 		case 250:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckCreation", wireType)
@@ -19625,6 +19683,27 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &Operation_ClearRetained{ClearRetained: b}
+		case 243:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainTree", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &Operation_RetainTree{RetainTree: b}
 		case 250:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckCreation", wireType)

@@ -228,8 +228,10 @@ type ScheduledSnapshot struct {
 	// retained_bytes and retained_file_count sum what the previous snapshot has, and this one has replaced or lacks. Quotas count them.
 	RetainedBytes     uint64 `protobuf:"varint,10,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
 	RetainedFileCount uint64 `protobuf:"varint,11,opt,name=retained_file_count,json=retainedFileCount,proto3" json:"retained_file_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// is_last states that its policy has ended, so that no later snapshot counts what this one keeps. Quotas then count its whole tree too.
+	IsLast        bool `protobuf:"varint,12,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScheduledSnapshot) Reset() {
@@ -337,6 +339,13 @@ func (x *ScheduledSnapshot) GetRetainedFileCount() uint64 {
 		return x.RetainedFileCount
 	}
 	return 0
+}
+
+func (x *ScheduledSnapshot) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
 }
 
 // Omission is a name that a scheduled snapshot lacks, with all that is below it.
@@ -611,7 +620,7 @@ const file_protection_proto_rawDesc = "" +
 	"\rSetProtection\x122\n" +
 	"\n" +
 	"protection\x18\x01 \x01(\v2\x12.roamfs.ProtectionR\n" +
-	"protection\"\xaf\x03\n" +
+	"protection\"\xc8\x03\n" +
 	"\x11ScheduledSnapshot\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\"\n" +
@@ -624,7 +633,8 @@ const file_protection_proto_rawDesc = "" +
 	"\fis_displaced\x18\t \x01(\bR\visDisplaced\x12%\n" +
 	"\x0eretained_bytes\x18\n" +
 	" \x01(\x04R\rretainedBytes\x12.\n" +
-	"\x13retained_file_count\x18\v \x01(\x04R\x11retainedFileCountB\x10\n" +
+	"\x13retained_file_count\x18\v \x01(\x04R\x11retainedFileCount\x12\x17\n" +
+	"\ais_last\x18\f \x01(\bR\x06isLastB\x10\n" +
 	"\x0e_removed_sites\"K\n" +
 	"\bOmission\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12+\n" +
