@@ -70,6 +70,7 @@ type Detector struct {
 	peers      []*peer // sorted by node
 	// delaysNs has the levels of windows at the last RunTick. It is immutable.
 	delaysNs []int64
+	burst    burstHistory
 
 	// outlierTime is when the node became an outlier, or 0 if it is none.
 	outlierTime clock.Instant
@@ -92,6 +93,14 @@ func (detector *Detector) GetDegradation() *pb.Degradation { return detector.deg
 // IsDamaged returns Conditions.IsDamaged of the last tick.
 func (detector *Detector) IsDamaged() bool { return detector.conditions.IsDamaged }
 
+// GetNetworkDelay returns the recent long round trips to the fastest peer, as of the last tick. They show the queues of this machine.
+func (detector *Detector) GetNetworkDelay() time.Duration {
+	if detector.delaysNs == nil {
+		return 0
+	}
+	return time.Duration(detector.delaysNs[pb.HealthCause_HEALTH_CAUSE_NETWORK])
+}
+
 // RecordDelay adds an operation that has lasted for delay at now, and may still be running.
 func (detector *Detector) RecordDelay(now clock.Instant, cause pb.HealthCause, delay time.Duration) {
 	detector.windows[cause].recordDelay(now, delay)
@@ -107,6 +116,7 @@ func (detector *Detector) RunTick(now clock.Instant, conditions Conditions) (nee
 	for cause := range causeCount {
 		detector.delaysNs[cause] = int64(detector.windows[cause].getLevel(now, reportedSlotCount))
 	}
+	detector.recordBurst(now)
 	detector.updateState(now)
 	isSilent := !slices.ContainsFunc(detector.peers, func(remote *peer) bool { return now.Sub(remote.receiveTime) < maxSilence })
 	return isSilent || detector.outlierTime != 0 || detector.isNetworkSuspect(now)
@@ -143,6 +153,7 @@ func (detector *Detector) findOutlier(now clock.Instant) (outlier *pb.Degradatio
 			continue
 		}
 		peerDelay, isKnown := detector.getPeerDelay(now, cause)
+		peerDelay = max(peerDelay, detector.burst.levels[cause])
 		limit, steadyLimit := max(minDelays[cause].intermittent, outlierFactor*peerDelay), max(minDelays[cause].steady, outlierFactor*peerDelay)
 		if detector.degradation != nil && detector.degradation.Cause == cause {
 			limit = steadyLimit // A fault near the limit does not end and return.

@@ -202,6 +202,35 @@ func TestTransferringNodeIsDegradedOnlyByALastingDelay(t *testing.T) {
 	})
 }
 
+func TestLastNodeOfABurstIsComparedWithTheDelaysThatAllHad(t *testing.T) {
+	const burstDelay = 50 * time.Millisecond
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		for lastDelay, isSlow := range map[time.Duration]bool{burstDelay: false, 16 * burstDelay: true} {
+			site := startCheckedSite(t, seed, 3, 6)
+			site.loop.RunFor(2 * time.Second)
+			last, idleLatency := site.GetMachine(1), site.GetMachine(1).SendLatency
+			setLoad := func(machine *Machine, isTransferring bool, latency Latency) {
+				machine.Conditions.IsTransferring, machine.SendLatency = isTransferring, latency
+			}
+			for _, machine := range site.Machines {
+				setLoad(machine, true, Latency{Usual: burstDelay})
+			}
+			site.loop.RunFor(8 * time.Second)
+			for _, machine := range site.Machines {
+				setLoad(machine, false, idleLatency)
+			}
+			setLoad(last, true, Latency{Usual: lastDelay})
+			isDegraded := func() bool { return last.Degradation != nil }
+			if site.loop.RunUntil(20*time.Second, isDegraded) != isSlow {
+				site.failTest("node 1 has a delay of %v and the degradation %v; all had %v", lastDelay, last.Degradation, burstDelay)
+			}
+			if !site.loop.RunUntil(20*time.Second+detectionTimeout, isDegraded) {
+				site.failTest("a lasting delay of %v has not degraded node 1", lastDelay)
+			}
+		}
+	})
+}
+
 func TestSlowNodeReplacesOneThatIsRecovering(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 3, 6)
