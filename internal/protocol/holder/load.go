@@ -18,6 +18,9 @@ const (
 	maxReloadPause = time.Minute
 )
 
+// revalidationDuration is how long after its last Load a mount counts as loading a scene.
+const revalidationDuration = 30 * time.Second
+
 // getReloadPause is spread evenly, because mount IDs are random.
 func (session *Session) getReloadPause() time.Duration {
 	return minReloadPause + time.Duration(session.address.Mount%uint64(maxReloadPause-minReloadPause))
@@ -34,6 +37,26 @@ func (shard *shard) isReloadPausedLocked(id uint64, now clock.Instant) bool {
 // Load brings the available fragments of load into the cache, and returns the bytes that crossed the WAN for that.
 // They must be in one shard.
 func (session *Session) Load(ctx context.Context, load *pb.Load, class pb.Class) (wanBytes uint64, err error) {
+	if !load.IsForSite {
+		session.revalidationEnd.Store(int64(session.env.Now().Add(revalidationDuration)))
+	}
+	return session.sendLoad(ctx, load, class)
+}
+
+// revalidateLeases follows the end of a session of the shard. A mount that is loading a scene asks for those leases in one request,
+// which brings no entries and no content: the cached ones stay valid with their data_version. Each would otherwise cost a miss.
+func (shard *shard) revalidateLeases() {
+	session, now := shard.session, shard.env.Now()
+	if int64(now) >= session.revalidationEnd.Load() || session.isClosed.Load() || session.isUnused(now) {
+		return
+	}
+	shard.mutex.Lock()
+	ids := shard.cache.ListEndedLeases(now)
+	shard.mutex.Unlock()
+	_, _ = session.sendLoad(context.Background(), &pb.Load{Fragments: ids}, pb.Class_CLASS_PREFETCH) // A call that needs one asks again.
+}
+
+func (session *Session) sendLoad(ctx context.Context, load *pb.Load, class pb.Class) (wanBytes uint64, err error) {
 	if len(load.Fragments) == 0 {
 		return 0, nil
 	}

@@ -168,4 +168,7 @@ func (shard *shard) runInvalidation(task *invalidation) {
 	} else if task.needsAck {
 		shard.sendMessage(task.node, ack)
 	}
+	if task.isTotal {
+		shard.revalidateLeases()
+	}
 }

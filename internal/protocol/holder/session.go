@@ -74,6 +74,8 @@ type Session struct {
 	mutations              mutationTable
 	unsettled              unsettledTable
 
+	// revalidationEnd is the clock.Instant revalidationDuration after the last Load.
+	revalidationEnd atomic.Int64
 	// isPolling is true while the timers run at pollInterval.
 	isPolling             atomic.Bool
 	lastTick, nextRenewal clock.Instant

@@ -62,3 +62,20 @@ func (cache *Cache) IgnoreUse(inspect func()) {
 	inspect()
 	cache.isUseIgnored = false
 }
+
+// ListEndedLeases returns up to MaxLoadCount fragments that were granted or read within inUseDuration before now, and
+// whose lease has ended with its session. Those that have not been read come first.
+func (cache *Cache) ListEndedLeases(now clock.Instant) (ids []uint64) {
+	for _, objects := range [...]*list.List{&cache.guesses, &cache.recency} {
+		for element := objects.Front(); element != nil && len(ids) < MaxLoadCount; element = element.Next() {
+			cached := element.Value.(*object)
+			if now.Sub(cached.lastUse) >= inUseDuration {
+				break
+			}
+			if cached.serial != 0 && cached.session.hasEnded && cached.pin == nil && cached.path == nil && cached.missingName == "" {
+				ids = append(ids, cached.inode.Id)
+			}
+		}
+	}
+	return ids
+}
