@@ -70,7 +70,7 @@ func (peers *peerSet) recordOutages() {
 			continue
 		}
 		silence := peers.getCutSilence(peer.site)
-		if silence >= fragment.CutTimeout || peers.isResuming() || peers.getStarvationAllowance() >= outage.MaxAllowance {
+		if silence >= fragment.CutTimeout || peers.isResuming() || peers.mayOverloadCauseSilence(peer.site) {
 			peer.outages, peer.probingEnd = nil, 0
 			continue
 		}
@@ -87,6 +87,11 @@ func (peers *peerSet) recordOutages() {
 			peer.probingEnd = now.Add(outage.Window)
 		}
 	}
+}
+
+// mayOverloadCauseSilence reports whether this node or a gateway of the link to site is short of CPU.
+func (peers *peerSet) mayOverloadCauseSilence(site uint32) bool {
+	return peers.getStarvationAllowance() >= outage.MaxAllowance || peers.config.IsLinkOverloaded != nil && peers.config.IsLinkOverloaded(site)
 }
 
 // mayBeFlapping reports whether site needs a heartbeat in each suspectProbeInterval.

@@ -49,6 +49,8 @@ type grantor struct {
 	// frozen has the fragments on which no lease is granted.
 	frozen     counterMap
 	contention *simplelru.LRU[uint64, *contention]
+	// nextSessionExpiry is the earliest time at which expireSessions closes one.
+	nextSessionExpiry clock.Instant
 }
 
 func newGrantor(
@@ -68,8 +70,16 @@ func (grantor *grantor) closeSession(session *lease.Session) {
 	grantor.registry.startRemoval(session.Holder)
 }
 
+// expireSessions closes no session soon after a lapse of the leader lease, in which no holder could renew.
 func (grantor *grantor) expireSessions() {
-	for _, session := range grantor.table.ListExpired(grantor.env.Now()) {
+	now := grantor.env.Now()
+	if !grantor.env.HasLeaderLease() {
+		grantor.nextSessionExpiry = now.Add(3 * lease.RenewalInterval)
+	}
+	if now < grantor.nextSessionExpiry {
+		return
+	}
+	for _, session := range grantor.table.ListExpired(now) {
 		grantor.closeSession(session)
 	}
 }

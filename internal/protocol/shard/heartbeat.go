@@ -113,16 +113,16 @@ func (heartbeats *heartbeatManager) sendHeartbeat(peer *peer, usage []*pb.Usage)
 	})
 }
 
-// probeSuspects sends extra heartbeats, and checks the pending requests, for as long as a peer is suspect.
-// It also wakes the leader during a shorter silence, and probes a link that may be flapping.
+// probeSuspects checks the pending requests for as long as a peer is suspect, and wakes the leader during a shorter silence. It sends
+// extra heartbeats over a link that is cut or may be flapping. On one that works, they would only add to the overload that delays the others.
 func (heartbeats *heartbeatManager) probeSuspects() {
 	for {
 		hasSuspect := false
 		for _, peer := range heartbeats.peers.all {
 			if heartbeats.peers.isSuspect(peer.site) {
 				hasSuspect, peer.wasCutOff = true, heartbeats.peers.isCutOff(peer.site)
-				heartbeats.sendHeartbeat(peer, nil)
-			} else if heartbeats.peers.mayBeFlapping(peer.site) {
+			}
+			if peer.wasCutOff || heartbeats.peers.mayBeFlapping(peer.site) {
 				heartbeats.sendHeartbeat(peer, nil)
 			}
 		}

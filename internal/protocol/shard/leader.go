@@ -89,6 +89,8 @@ type Config struct {
 	LoggedOutages LoggedOutages
 	// GetStarvationAllowance, if not nil, returns that of the process's clock.StarvationMeter.
 	GetStarvationAllowance func() time.Duration
+	// IsLinkOverloaded, if not nil, reports whether a gateway of the link to a site is so busy that it may cause short silences.
+	IsLinkOverloaded func(site uint32) bool
 	// GetSendRate returns the estimated bytes per second of the link to a site.
 	GetSendRate func(site uint32) int64
 	// GetTrashRetention, if not nil, returns for how long a new trash entry lasts. With 0, none is added.

@@ -77,7 +77,7 @@ func (proxy *siteCache) loadFromOwners(load *pb.Load, class pb.Class, restoredBy
 			continue // load names it twice.
 		}
 		site := proxy.locator.locateFragment(id).Site
-		if proxy.peers.getPeer(site) == nil || proxy.peers.isSuspect(site) {
+		if proxy.peers.getPeer(site) == nil || proxy.peers.isCutOff(site) {
 			continue
 		}
 		if bySite[site] == nil {

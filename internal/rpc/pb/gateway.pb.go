@@ -491,7 +491,9 @@ type GatewayReport struct {
 	Onward         []*GatewayContact `protobuf:"bytes,2,rep,name=onward,proto3" json:"onward,omitempty"`
 	BytesPerSecond int64             `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	// silence_ns is the time for which the sender knows that no route has completed a round trip.
-	SilenceNs     int64 `protobuf:"varint,4,opt,name=silence_ns,json=silenceNs,proto3" json:"silence_ns,omitempty"`
+	SilenceNs int64 `protobuf:"varint,4,opt,name=silence_ns,json=silenceNs,proto3" json:"silence_ns,omitempty"`
+	// is_overloaded states that the machine at one end of the sender's session has recently delayed its traffic.
+	IsOverloaded  bool `protobuf:"varint,5,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,13 @@ func (x *GatewayReport) GetSilenceNs() int64 {
 		return x.SilenceNs
 	}
 	return 0
+}
+
+func (x *GatewayReport) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
+	}
+	return false
 }
 
 type GatewayPromotion struct {
@@ -643,13 +652,14 @@ const file_gateway_proto_rawDesc = "" +
 	"isDegraded\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x03R\x06number\x12!\n" +
 	"\fis_suspended\x18\x05 \x01(\bR\visSuspended\x12\"\n" +
-	"\rhost_delay_ns\x18\x06 \x01(\x03R\vhostDelayNs\"\xb8\x01\n" +
+	"\rhost_delay_ns\x18\x06 \x01(\x03R\vhostDelayNs\"\xdd\x01\n" +
 	"\rGatewayReport\x12.\n" +
 	"\x06direct\x18\x01 \x01(\v2\x16.roamfs.GatewayContactR\x06direct\x12.\n" +
 	"\x06onward\x18\x02 \x03(\v2\x16.roamfs.GatewayContactR\x06onward\x12(\n" +
 	"\x10bytes_per_second\x18\x03 \x01(\x03R\x0ebytesPerSecond\x12\x1d\n" +
 	"\n" +
-	"silence_ns\x18\x04 \x01(\x03R\tsilenceNs\"K\n" +
+	"silence_ns\x18\x04 \x01(\x03R\tsilenceNs\x12#\n" +
+	"\ris_overloaded\x18\x05 \x01(\bR\fisOverloaded\"K\n" +
 	"\x10GatewayPromotion\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12#\n" +
 	"\x05class\x18\x02 \x01(\x0e2\r.roamfs.ClassR\x05classB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"

@@ -204,6 +204,7 @@ func (m *GatewayReport) CloneVT() *GatewayReport {
 	r.Direct = m.Direct.CloneVT()
 	r.BytesPerSecond = m.BytesPerSecond
 	r.SilenceNs = m.SilenceNs
+	r.IsOverloaded = m.IsOverloaded
 	if rhs := m.Onward; rhs != nil {
 		tmpContainer := make([]*GatewayContact, len(rhs))
 		for k, v := range rhs {
@@ -704,6 +705,16 @@ func (m *GatewayReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOverloaded {
+		i--
+		if m.IsOverloaded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.SilenceNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceNs))
 		i--
@@ -1002,6 +1013,9 @@ func (m *GatewayReport) SizeVT() (n int) {
 	}
 	if m.SilenceNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilenceNs))
+	}
+	if m.IsOverloaded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1967,6 +1981,26 @@ func (m *GatewayReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverloaded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3013,6 +3047,26 @@ func (m *GatewayReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverloaded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,7 @@ type egress struct {
 	direct          contact
 	onward          []contact
 	rate            int64
+	isOverloaded    bool
 	// silentSince is the start of the silence that another node reported at reportTime, which is 0 without a report.
 	silentSince, reportTime time.Duration
 }
@@ -135,7 +136,7 @@ func (l *link) activateAndReport() *pb.GatewayReport {
 	if s := l.selectSession(); s != nil {
 		direct.isUp, direct.roundTripTime = true, time.Duration(s.roundTripTime.Load())
 	}
-	report := &pb.GatewayReport{Direct: direct.encodeMessage(now), BytesPerSecond: l.rate.Load()}
+	report := &pb.GatewayReport{Direct: direct.encodeMessage(now), BytesPerSecond: l.rate.Load(), IsOverloaded: l.hasOverloadedEnd()}
 	for _, onward := range l.onward {
 		report.Onward = append(report.Onward, onward.encodeMessage(now))
 	}
@@ -156,7 +157,7 @@ func (l *link) receiveReport(node uint32, report *pb.GatewayReport) {
 
 func (l *link) applyReport(e *egress, report *pb.GatewayReport) {
 	now := l.gateway.getTime()
-	e.unansweredTicks, e.rate = 0, report.BytesPerSecond
+	e.unansweredTicks, e.rate, e.isOverloaded = 0, report.BytesPerSecond, report.IsOverloaded
 	e.direct, e.onward = decodeContact(report.Direct, now), decodeContacts(report.Onward, now)
 	l.contactTime = max(l.contactTime, e.direct.time)
 }

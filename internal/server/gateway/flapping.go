@@ -12,6 +12,27 @@ import (
 // minOutage is the shortest silence that an egress counts as an outage.
 const minOutage = idleProbeTicks*tickInterval + outage.MinDelay
 
+// recordHostDelay takes the sum of the delays at both ends of a session.
+func (l *link) recordHostDelay(now, delay time.Duration) {
+	if hostDelayFactor*delay >= outage.MinDelay {
+		l.overloadEnd.Store(int64(now + outage.Window))
+	}
+}
+
+func (l *link) hasOverloadedEnd() bool { return int64(l.gateway.getTime()) < l.overloadEnd.Load() }
+
+// IsLinkOverloaded reports whether the egress to site, or the node at the other end, delays the traffic so much that a short silence
+// says nothing about the link.
+func (g *Gateway) IsLinkOverloaded(site uint32) bool {
+	l := g.getLinks()[site]
+	if l == nil {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.selectEgress().isOverloaded
+}
+
 // recordOutage runs in each tick, and returns the result of checkOutages. The news of a relay, and all news
 // of a node that is no egress, can be older than minOutage without an outage.
 func (l *link) recordOutage() error {
@@ -20,7 +41,7 @@ func (l *link) recordOutage() error {
 		return nil
 	}
 	l.mutex.Lock()
-	if l.remainingActiveTicks == 0 || l.gateway.endpoint.GetStarvationAllowance() >= outage.MaxAllowance {
+	if l.remainingActiveTicks == 0 || l.gateway.endpoint.GetStarvationAllowance() >= outage.MaxAllowance || l.hasOverloadedEnd() {
 		l.outages = nil
 	} else {
 		l.outages.RecordSilence(clock.Instant(l.gateway.getTime()), silence)

@@ -12,10 +12,11 @@ import (
 )
 
 func TestOutagesAddUpToARefusal(t *testing.T) {
-	for name, test := range map[string]struct{ outage, contact, expectedRefusal time.Duration }{
-		"short outages":    {time.Second, 200 * time.Millisecond, 3400 * time.Millisecond},
-		"separate outages": {2500 * time.Millisecond, 2500 * time.Millisecond, 0},
-		"delays":           {400 * time.Millisecond, 100 * time.Millisecond, 0},
+	for name, test := range map[string]struct{ outage, contact, hostDelay, expectedRefusal time.Duration }{
+		"short outages":    {time.Second, 200 * time.Millisecond, 0, 3400 * time.Millisecond},
+		"overloaded end":   {time.Second, 200 * time.Millisecond, time.Second, 0},
+		"separate outages": {2500 * time.Millisecond, 2500 * time.Millisecond, 0, 0},
+		"delays":           {400 * time.Millisecond, 100 * time.Millisecond, 0, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g := &Gateway{endpoint: new(transport.Endpoint), site: 1, startTime: time.Now()}
@@ -27,6 +28,7 @@ func TestOutagesAddUpToARefusal(t *testing.T) {
 			for ; refusal == 0 && g.getTime() < time.Minute; time.Sleep(tickInterval) {
 				if phase := g.getTime() % (test.outage + test.contact); phase == 0 || phase > test.outage {
 					l.noteRoundTrip(g.getTime())
+					l.recordHostDelay(g.getTime(), test.hostDelay)
 				}
 				if l.recordOutage() != nil && errors.Is(l.checkReachability(), ErrUnreachable) {
 					refusal = g.getTime()

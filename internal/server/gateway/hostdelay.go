@@ -33,6 +33,19 @@ func (m *hostDelayMeter) getDelayLocked(now time.Duration) time.Duration {
 	return max(time.Duration(float64(m.peak)*decay), now-m.dueTime)
 }
 
+// recordDelay adds a delay that was measured elsewhere.
+func (m *hostDelayMeter) recordDelay(now, delay time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.peak, m.peakTime = max(m.getDelayLocked(now), delay), now
+}
+
+// RecordInterfaceDelay takes the time for which this machine's packets wait behind its traffic to mounts. Those to other sites wait
+// as long, and no reduction of their rate would shorten that.
+func (g *Gateway) RecordInterfaceDelay(delay time.Duration) {
+	g.hostDelay.recordDelay(g.getTime(), delay)
+}
+
 // startMeasurement is called in each tick. The goroutine yields, because that puts it in the
 // runtime's global queue, where the readers of sockets wait. A timer's goroutine passes that queue.
 func (m *hostDelayMeter) startMeasurement(getTime func() time.Duration) {

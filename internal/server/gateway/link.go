@@ -36,6 +36,8 @@ type link struct {
 	sentBytes, sentMessages [classCount]atomic.Int64
 	// wasUsed is set by each message that is not deferred, and cleared by each tick.
 	wasUsed atomic.Bool
+	// overloadEnd is the time.Duration until which an overloaded end of this node's sessions explains their short silences.
+	overloadEnd atomic.Int64
 
 	mutex              sync.Mutex
 	egresses           candidateSet[*egress]

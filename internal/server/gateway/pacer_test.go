@@ -256,6 +256,9 @@ func TestHostDelayCoversAnOverdueMeasurementAndDecays(t *testing.T) {
 		expectDelay(800*time.Millisecond, time.Second)
 		runTicks(50)
 		expectDelay(0, overloadDelay)
+		meter.recordDelay(getTime(), time.Second)
+		runTicks(1)
+		expectDelay(800*time.Millisecond, time.Second)
 	})
 }
 

@@ -130,9 +130,11 @@ func (s *session) isUsable() bool { return s.isDialler() || !s.isRemoteSuspended
 
 func (s *session) receiveEcho(conn *transport.Conn, echo *pb.GatewayEcho) error {
 	now, retransmittedBytes := s.gateway.getTime(), getRetransmittedBytes(conn)
+	hostDelay := s.gateway.hostDelay.getDelay(now) + time.Duration(echo.GetHostDelayNs())
+	s.link.recordHostDelay(now, hostDelay)
 	s.mutex.Lock()
 	previousRate := s.pacer.rate
-	s.pacer.jitter.setHostDelay(s.gateway.hostDelay.getDelay(now) + time.Duration(echo.GetHostDelayNs()))
+	s.pacer.jitter.setHostDelay(hostDelay)
 	isExpected := s.pacer.noteEcho(now, echo.GetNumber(), time.Duration(echo.GetArrivalNs()), echo.GetReceivedBytes(), retransmittedBytes)
 	rate, roundTripTime, hasQueue := s.pacer.rate, s.pacer.roundTripTime, !s.scheduler.isEmpty()
 	s.mutex.Unlock()

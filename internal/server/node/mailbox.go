@@ -40,6 +40,9 @@ const (
 	maxTimeSlice = 50 * time.Millisecond
 	// maxHeartbeatTime is added to the time slices of the priorities up to priorityRenewal.
 	maxHeartbeatTime = 200 * time.Millisecond
+	// maxHeartbeatWait is how long those priorities wait for the rest of a round. In a starved process each yield takes longer than that,
+	// and a round has many.
+	maxHeartbeatWait = 100 * time.Millisecond
 	// yieldInterval is how long Raft's heartbeats wait for each busy shard. Go preempts only after 10 ms.
 	yieldInterval = 500 * time.Microsecond
 	// minBulkLength is the number of fragments from which a message has priorityBulk.
@@ -101,6 +104,9 @@ type mailbox struct {
 	timeSlice time.Duration
 	// hasPrefetched states that it has dispatched a message for which no application waits since lastYield.
 	hasPrefetched bool
+	// serveHeartbeats, unless it is nil, interrupts a round maxHeartbeatWait after heartbeatsServedAt. It calls runHeartbeats.
+	serveHeartbeats    func()
+	heartbeatsServedAt time.Time
 
 	mutex sync.Mutex
 	// functions are never dropped. Their producers bound them: Raft by its flow control, and the
@@ -149,8 +155,27 @@ func (box *mailbox) runFunctions() {
 	box.mutex.Unlock()
 	for _, function := range functions {
 		function()
-		box.yieldProcessor()
+		box.yieldToHeartbeats()
 	}
+}
+
+// yieldToHeartbeats is yieldProcessor for a point between two messages or functions.
+func (box *mailbox) yieldToHeartbeats() {
+	if box.yieldProcessor(); box.serveHeartbeats != nil && time.Since(box.heartbeatsServedAt) >= maxHeartbeatWait {
+		box.serveHeartbeats()
+	}
+}
+
+// runHeartbeats passes the messages up to priorityRenewal to dispatch, for about maxHeartbeatTime. It does not yield, so that
+// its caller can publish their renewals at once.
+func (box *mailbox) runHeartbeats(isPaused func(priority) bool, dispatch func(*pb.Message)) {
+	start, lengths := time.Now(), box.getLengths()
+	for queued := priorityLiveness; queued <= priorityRenewal; queued++ {
+		for count := 0; count < lengths[queued] && !isPaused(queued) && (count == 0 || time.Since(start) < maxHeartbeatTime); count++ {
+			dispatch(box.takeMessage(queued))
+		}
+	}
+	box.heartbeatsServedAt = time.Now()
 }
 
 // runRound passes a batch of each priority that is not paused to dispatch. hasBacklog reports that a batch
@@ -174,10 +199,14 @@ func (box *mailbox) runRound(isPaused func(priority) bool, dispatch func(*pb.Mes
 		for ; count < limit && (count == 0 || time.Since(roundStart) < sliceEnd); count++ {
 			message := box.takeMessage(queued)
 			box.hasPrefetched = box.hasPrefetched || message.Class == pb.Class_CLASS_PREFETCH || queued == priorityPrefetch
-			dispatch(message)
-			box.yieldProcessor()
+			if dispatch(message); queued <= priorityRenewal {
+				box.yieldProcessor()
+			} else {
+				box.yieldToHeartbeats()
+			}
 		}
 		if queued <= priorityRenewal {
+			box.heartbeatsServedAt = time.Now()
 			box.timeSlice = min(max(time.Since(roundStart), minTimeSlice), maxTimeSlice)
 		}
 		totalCount, hasBacklog = totalCount+count, hasBacklog || count < length

@@ -97,3 +97,36 @@ func TestCopyOfARequestReplacesItAtItsIndex(t *testing.T) {
 		t.Errorf("the queue is not empty: %+v", queue)
 	}
 }
+
+// Each function and read stands for one whose yield waits in the run queue of a starved process.
+func TestHeartbeatsInterruptALongRound(t *testing.T) {
+	const yieldWait = 400 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		box, sendTime, maxWait := newMailbox(), time.Time{}, time.Duration(0)
+		runSlowly := func() {
+			if sendTime.IsZero() {
+				sendTime = time.Now()
+				box.addMessage(&pb.Message{From: &pb.Address{Site: 2}, RequestId: 1, Body: &pb.Message_Heartbeat{}}, 1)
+			}
+			time.Sleep(yieldWait)
+			maxWait = max(maxWait, time.Since(sendTime))
+		}
+		dispatch := func(message *pb.Message) {
+			if getPriority(message) == priorityPeerRenewal {
+				sendTime = time.Time{}
+			} else {
+				runSlowly()
+			}
+		}
+		box.serveHeartbeats = func() { box.runHeartbeats(isNeverPaused, dispatch) }
+		for range 10 {
+			box.Post(runSlowly)
+		}
+		box.addMessage(newMountRead(1, 1), 1)
+		box.addMessage(&pb.Message{Body: &pb.Message_Mutation{}}, 1)
+		box.runFunctions()
+		if box.runRound(isNeverPaused, dispatch); maxWait > yieldWait {
+			t.Errorf("a heartbeat has waited for %v, expected at most %v", maxWait, yieldWait)
+		}
+	})
+}

@@ -100,6 +100,7 @@ type Node struct {
 	cacheBudget      shard.CacheBudget
 	paging           shard.PagingLimits
 	prefetchThrottle *throttle
+	loadBursts       loadBurstMeter
 	relayPolicy      relay.Policy
 
 	programVersion string

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -26,8 +25,8 @@ import (
 const (
 	// pausePollInterval is how often the messages of a paused priority are considered again.
 	pausePollInterval = 5 * time.Millisecond
-	// maxLeaseLapse, one leader lease and fragment.CutTimeout add up to less than the 5 s of a refusal.
-	maxLeaseLapse = 1400 * time.Millisecond
+	// maxMajoritySilence and fragment.CutTimeout add up to less than the 5 s of a refusal.
+	maxMajoritySilence = 1850 * time.Millisecond
 )
 
 // shardReplica runs the local replica of one shard, and its leader, on one goroutine. It is the
@@ -68,6 +67,12 @@ func (replica *shardReplica) runLoop() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	timerDeadline := task.Never
+	replica.serveHeartbeats = func() {
+		if replica.runHeartbeats(replica.isPaused, replica.dispatchMessage); replica.leader != nil {
+			replica.leader.RunTimers() // The round ends with runTimers, which returns the deadline.
+			replica.submitProposals()
+		}
+	}
 	for {
 		isIdle := len(replica.wake) == 0
 		select {
@@ -80,6 +85,7 @@ func (replica *shardReplica) runLoop() {
 		}
 		if isIdle {
 			replica.lastYield = time.Now()
+			replica.heartbeatsServedAt = replica.lastYield
 		}
 		replica.runFunctions()
 		hasBacklog, hasSkipped := replica.runRound(replica.isPaused, replica.dispatchMessage)
@@ -137,6 +143,9 @@ func (replica *shardReplica) dispatchMessage(message *pb.Message) {
 	}
 	queued, start := getPriority(message), clock.Now()
 	replica.node.prefetchThrottle.recordMessage(message, start)
+	if message.GetLoad() != nil {
+		replica.node.loadBursts.recordLoad(start)
+	}
 	if queued != priorityBulk && queued != priorityPrefetch {
 		replica.leader.Receive(message)
 		return
@@ -203,7 +212,7 @@ func (replica *shardReplica) isStartingToLead() bool {
 
 // hasRecentMajority does not depend on the step-down, which each stall of this process postpones. Any goroutine may call it.
 func (replica *shardReplica) hasRecentMajority() bool {
-	return replica.group.HadLeaderLeaseWithin(maxLeaseLapse)
+	return replica.group.HasHeardMajorityWithin(maxMajoritySilence)
 }
 
 func (replica *shardReplica) restartLeader() {
@@ -216,6 +225,7 @@ func (replica *shardReplica) restartLeader() {
 			Site: replica.node.site, Shard: replica.number, ShardCount: config.ShardCount, Sites: config.GetSiteNumbers(), RemovedSites: config.GetRemovedSiteMask(),
 			Term: term, Seed: rand.Uint64(), Logger: replica.logger, MovesOnAccess: config.Placement == cluster.PlacementOnAccess,
 			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence, GetSendRate: replica.node.gateway.GetSendRate,
+			IsLinkOverloaded:  replica.node.gateway.IsLinkOverloaded,
 			GetTrashRetention: replica.node.getTrashRetention, ReportTrashBytes: replica.recordTrashBytes,
 			AwaitsDiscard:          func() bool { return replica.node.awaitsDiscard(replica.number) },
 			GetStarvationAllowance: replica.node.endpoint.GetStarvationAllowance, DirectTotals: &replica.usage.Direct,
@@ -230,15 +240,6 @@ func (replica *shardReplica) restartLeader() {
 		replica.isLeader.Store(true)
 	}
 	replica.node.announcer.setLeadership(replica.number, term, isLeader)
-}
-
-// mayRebalance is false early in a cut. Until the silent site's sessions have been closed, a new leader
-// would delay every change by another lease duration.
-func (node *Node) mayRebalance() bool {
-	return !slices.ContainsFunc(node.getConfig().GetSiteNumbers(), func(site uint32) bool {
-		silence := node.gateway.GetSilence(site)
-		return silence > lease.RenewalInterval && silence < 3*lease.Duration
-	})
 }
 
 // postToLeader runs function on the replica's goroutine if the replica then leads.

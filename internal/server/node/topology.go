@@ -88,7 +88,11 @@ func (node *Node) runMaintenance(ctx context.Context) {
 		if err := node.adoptOfferedMap(); err != nil {
 			node.logger.Error("cannot adopt the site map", "error", err)
 		}
-		node.learners.updateCatchUps(ctx, node.watcher.GetMap(), node.host.GetStatus())
+		status := node.host.GetStatus()
+		node.learners.updateCatchUps(ctx, node.watcher.GetMap(), status)
+		if node.endpoint.GetBacklogBytes() > 0 { // Otherwise the traffic to other sites may itself be what fills the interface.
+			node.gateway.RecordInterfaceDelay(status.NetworkDelay)
+		}
 		node.followMapFormat()
 		node.confirmEvictions()
 		node.router.dropExpired()

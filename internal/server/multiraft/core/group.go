@@ -36,6 +36,8 @@ type Group struct {
 type leaderLease struct {
 	term   uint64
 	expiry clock.Instant
+	// replyTime is when the replies of a majority had last arrived.
+	replyTime clock.Instant
 }
 
 // GetNumber returns the number of the group.
@@ -52,10 +54,11 @@ func (group *Group) HasLeaderLease() bool {
 	return lease != nil && lease.term == group.announcedTerm.Load() && group.node.environment.Now() < lease.expiry
 }
 
-// HadLeaderLeaseWithin reports whether the replica leads, and its lease has lapsed for less than duration. It takes no lock.
-func (group *Group) HadLeaderLeaseWithin(duration time.Duration) bool {
+// HasHeardMajorityWithin reports whether the replica leads, and a majority has replied within duration. Replies that take
+// longer than LeaseDuration give no lease, but count here. It takes no lock.
+func (group *Group) HasHeardMajorityWithin(duration time.Duration) bool {
 	lease := group.lease.Load()
-	return lease != nil && group.node.environment.Now().Sub(lease.expiry) < duration
+	return lease != nil && group.node.environment.Now().Sub(lease.replyTime) < duration
 }
 
 // GetLeader returns the node of the leader, or 0 if it is unknown. It takes no lock.

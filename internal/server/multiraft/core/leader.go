@@ -239,8 +239,8 @@ func (current *leader) updateLease() {
 		current.replica.group.lease.Store(nil)
 		return
 	}
-	current.replica.group.lease.Store(&leaderLease{current.term, confirmedTime.Add(LeaseDuration)})
 	replyTime := current.getQuorumTime(func(remote *follower) clock.Instant { return remote.replyTime })
+	current.replica.group.lease.Store(&leaderLease{current.term, confirmedTime.Add(LeaseDuration), replyTime})
 	current.quorumDeadline = max(current.quorumDeadline, replyTime.Add(quorumTimeout))
 }
 

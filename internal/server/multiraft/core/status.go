@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -15,7 +16,9 @@ type Status struct {
 	Incarnation uint64
 	// Degradation is nil while the node is healthy.
 	Degradation *pb.Degradation
-	Groups      []GroupStatus // the groups with a running local replica
+	// NetworkDelay is the result of health.Detector.GetNetworkDelay.
+	NetworkDelay time.Duration
+	Groups       []GroupStatus // the groups with a running local replica
 }
 
 // GroupStatus describes the local replica of a group.
@@ -58,7 +61,7 @@ func (node *Node) GetStatus() Status {
 	var status Status
 	node.runStep(func() {
 		status.IsVerified, status.Incarnation = node.identity.IsVerified(), node.identity.GetIncarnation()
-		status.Degradation = node.health.GetDegradation()
+		status.Degradation, status.NetworkDelay = node.health.GetDegradation(), node.health.GetNetworkDelay()
 		for local := range node.iterateReplicas {
 			status.Groups = append(status.Groups, local.getStatus())
 		}
