@@ -16,6 +16,9 @@ const (
 	// presenceInterval is the period of the heartbeats to an idle shard. They register the mount again if the shard has
 	// taken it for dead. An orphan is first examined later than that after its last name has gone.
 	presenceInterval = 10 * time.Second
+	// firstHeartbeatDelay is how long a mount without a session at a shard waits for the replies to its prefetches, which bring one.
+	// Only the leader itself can answer an earlier heartbeat, and a replay would send one to each.
+	firstHeartbeatDelay = time.Second
 )
 
 // heartbeatRound collects the periodic heartbeats of one tick by node.
@@ -91,11 +94,18 @@ func (session *Session) AddUsage(shardNumber uint32, usage *pb.Usage) {
 	shard.usage = append(shard.usage, usage)
 }
 
+// isFirstPrefetchRecentLocked reports whether the shard has never answered, and only prefetches wait for it, for less than firstHeartbeatDelay.
+func (shard *shard) isFirstPrefetchRecentLocked(now clock.Instant) bool {
+	return shard.lastAnswer == 0 && shard.awaitedCount == 0 && len(shard.requests) > 0 && now.Sub(shard.silentSince) < firstHeartbeatDelay
+}
+
 // scheduleHeartbeatLocked adds the periodic heartbeat that is due to round, or returns it if it must go to the leader itself.
 func (shard *shard) scheduleHeartbeatLocked(current tick, round *heartbeatRound) *pb.Message {
 	round.isBusy = round.isBusy || current.now.Sub(shard.lastRequest) < lease.RenewalInterval
 	switch {
 	case !current.isRenewalDue || current.isRoundSkipped:
+		return nil
+	case shard.isFirstPrefetchRecentLocked(current.now):
 		return nil
 	case shard.isActiveLocked(current.now) || len(shard.usage) > 0:
 		shard.expectAnswerLocked(current.now)

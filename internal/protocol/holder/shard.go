@@ -24,7 +24,7 @@ const (
 	maxResendInterval = time.Second
 	// A replay has prefetches pending at all shards at once. At those intervals, a farm's repetitions would keep the nodes from
 	// finishing them. See journal/send-gate.md.
-	minPrefetchResendInterval = time.Second
+	minPrefetchResendInterval = 3 * time.Second
 	maxPrefetchResendInterval = 8 * time.Second
 	// maxRedirectsPerTick keeps two nodes that name each other as the leader from causing a busy loop.
 	maxRedirectsPerTick = 3

@@ -136,3 +136,18 @@ func TestPrefetchIsRefusedByABlockedLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestPrefetchThatIsAnsweredSoonCostsItsLeaderNoHeartbeat(t *testing.T) {
+	site := newFixture(t)
+	site.startPrefetch()
+	for site.elapsed < firstHeartbeatDelay-pollInterval {
+		if site.runTick(); len(site.sent) > 0 {
+			t.Fatalf("after %v without a session, the mount sent %v; expected nothing", site.elapsed, site.sent)
+		}
+	}
+	for site.elapsed < 2500*time.Millisecond {
+		if messages := site.runNodeTick(true); len(messages) > 0 {
+			t.Fatalf("after %v, the leader got %v; expected nothing", site.elapsed, messages)
+		}
+	}
+}
