@@ -86,3 +86,17 @@ func TestLoadingMountRegainsItsLeasesAfterAHandover(t *testing.T) {
 		}
 	})
 }
+
+func TestLoadWaitsForTheRenewalOfItsSitesLeases(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		reader, files := sim.startRemoteScene()
+		// Site 1 suspects its peer, and renews nothing.
+		sim.network.isDropped = func(message *pb.Message) bool {
+			return message.From.Site == 2 && message.GetReply().GetTerm() != 0 && message.To.Site == 1
+		}
+		sim.runFor(lease.Duration + 3*lease.RenewalInterval)
+		sim.loop.Schedule(2*longRoundTrip, func() { sim.network.isDropped = nil })
+		reader.loadFiles(files)
+		reader.requireCached("after the load", files)
+	})
+}

@@ -50,6 +50,11 @@ func (shard *shard) revalidateLeases() {
 	if int64(now) >= session.revalidationEnd.Load() || session.isClosed.Load() || session.isUnused(now) {
 		return
 	}
+	// A new leader ends two sessions: the previous one, and that of its reset.
+	if shard.isRevalidating.Swap(true) {
+		return
+	}
+	defer shard.isRevalidating.Store(false)
 	shard.mutex.Lock()
 	ids := shard.cache.ListEndedLeases(now)
 	shard.mutex.Unlock()

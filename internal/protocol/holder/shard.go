@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -36,6 +37,8 @@ type shard struct {
 	env     Environment
 	number  uint32
 	address *pb.Address
+	// isRevalidating is true during the request of revalidateLeases.
+	isRevalidating atomic.Bool
 
 	mutex sync.Mutex
 	cache *lease.Cache

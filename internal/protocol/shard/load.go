@@ -131,7 +131,9 @@ func (proxy *siteCache) runRemoteLoad(running *remoteLoad, site uint32, class pb
 	reply := proxy.rpc.callShard(proxy.getPeerAddress(site), &pb.Message{Class: max(class, pb.Class_CLASS_PREFETCH), Body: &pb.Message_Load{Load: running.request}})
 	if reply.Code == pb.Code_CODE_OK {
 		running.byteCount = reply.SizeVT()
-		proxy.acceptReply(site, reply)
+		if proxy.acceptReply(site, reply); len(reply.Grants) > 0 {
+			proxy.waitForRenewal(site)
+		}
 	}
 	for _, id := range running.request.Fragments {
 		proxy.loads.Remove(id, running)
@@ -156,6 +158,16 @@ func (proxy *siteCache) runRemoteLoad(running *remoteLoad, site uint32, class pb
 				follower()
 			}
 		})
+	}
+}
+
+// waitForRenewal waits up to lease.Duration until the leases from the peer at site are usable. A peer that suspects this leader, because
+// it is new or busy, grants them without a renewal. The mounts would get none of them, and then miss each.
+func (proxy *siteCache) waitForRenewal(site uint32) {
+	for deadline := proxy.env.Now().Add(lease.Duration); proxy.env.Now() < deadline && !proxy.peers.isCutOff(site); proxy.scheduler.Sleep(livenessPollInterval) {
+		if lease.GetNestedDuration(proxy.cache.GetExpiry(site, site), proxy.env.Now()) > 0 {
+			return
+		}
 	}
 }
 
