@@ -225,6 +225,9 @@ func (group *group) findGarbageRow(pathPins []uint64) (err error) {
 			err = fmt.Errorf("crashed mount %d of site %d remains in the holderRegistry", id, site)
 		}
 	})
+	if mounts := group.view.ListCandidates(); len(mounts) > 0 {
+		err = fmt.Errorf("the candidates %v remain", mounts)
+	}
 	for _, id := range sim.model.ids {
 		pointer := group.view.GetPointer(id)
 		if pointer != nil && pointer.Site != sim.findOwner(id) {

@@ -118,7 +118,10 @@ check_mutant mount-recovery-wait NewPeerAcknowledges 'stale or wrong read' \
   protocol/shard/proxy.go 'proxy.registry.waitForEarlierLeases(ids, isMount)' ''
 
 check_mutant lease-before-enrollment MountsOfAFarmShare 'lease without enrollment' \
-  protocol/shard/registry_batch.go 'registry.scheduler.Wait(&batch.applied, task.Never)' ''
+  protocol/shard/registry_batch.go 'if !batch.isApplied {' 'if false {'
+
+check_mutant candidates-after-failover LeaseOfACandidate 'stale or wrong read|the save' \
+  protocol/shard/registry.go 'registry.loadCandidates()' ''
 
 check_mutant pinned-times RandomRuns 'times went back' \
   protocol/lease/cache.go 'cache.recordPinnedTimes(grant)' ''

@@ -2,6 +2,7 @@ package protosim
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -16,10 +17,39 @@ import (
 func (env *environment) checkEnrollment(message *pb.Message) {
 	isLease := func(grant *pb.Grant) bool { return grant.Serial|grant.PathSerial|grant.NameSerial|grant.PinSerial != 0 }
 	if mount := message.To.Mount; mount != 0 && slices.ContainsFunc(message.GetReply().GetGrants(), isLease) {
-		if view := state.NewView(env.GetReader()); !slices.Contains(listEnrolledMounts(view), mount) || !view.IsRegistered(mount) {
+		if !isEnrolled(state.NewView(env.GetReader()), mount) {
 			env.getSite().sim.reportViolation("lease without enrollment: shard %d of site %d has not applied that of mount %d", message.From.Shard, message.From.Site, mount)
 		}
+		env.replica.group.leasedMounts[mount] = true
 	}
+}
+
+// checkRegistry follows each command that has the result. Only its own removal may make the log forget a mount that has had a lease.
+func (group *group) checkRegistry(result *state.Result) {
+	for _, change := range result.RegistryChanges {
+		if change.Remove {
+			delete(group.leasedMounts, change.Mount)
+		}
+	}
+	for _, mount := range slices.Sorted(maps.Keys(group.leasedMounts)) {
+		if !isEnrolled(group.view, mount) {
+			group.site.sim.reportViolation("lease without enrollment: shard %d of site %d has lost mount %d", group.shard, group.site.number, mount)
+		}
+	}
+}
+
+func isEnrolled(view state.View, mount uint64) bool {
+	return slices.Contains(view.ListCandidates(), mount) || view.IsRegistered(mount) && slices.Contains(listEnrolledMounts(view), mount)
+}
+
+// listConnectedMounts omits a paused mount, as a node does after some time.
+func (node *node) listConnectedMounts() (mounts []uint64) {
+	for _, mount := range node.site.sim.mounts {
+		if mount.site == node.site && !mount.isPaused && mount.IsConnected(node.machine.Node) {
+			mounts = append(mounts, mount.id)
+		}
+	}
+	return mounts
 }
 
 func listEnrolledMounts(view state.View) (mounts []uint64) {
@@ -72,7 +102,7 @@ func TestMountsOfAFarmShareTheLogEntriesOfTheRegistry(t *testing.T) {
 			}
 		}
 		loaders := sim.startLoaders(mountCount, 2*time.Millisecond, file)
-		checkPhase("launch", 600*time.Millisecond, mountCount+1, mountCount+1)
+		checkPhase("launch", 1200*time.Millisecond, mountCount+1, mountCount+1)
 		for _, loader := range loaders {
 			loader.crashProcess()
 		}
@@ -134,4 +164,67 @@ func TestNewLeaderKnowsEachMountOfABatch(t *testing.T) {
 			restart()
 		})
 	}
+}
+
+// startLaunch returns a mount that is a candidate of the only shard, and has not used it.
+func (sim *simulation) startLaunch() (only *group, file uint64, candidate *mount) {
+	only, file = sim.startSingleShard()
+	candidate = sim.startMount(1, largeCacheBytes)
+	sim.startLoaders(10, time.Millisecond, file)
+	if sim.runFor(time.Second); !slices.Equal(only.view.ListCandidates(), []uint64{candidate.id}) {
+		sim.reportViolation("the candidates are %v, expected only %d", only.view.ListCandidates(), candidate.id)
+	}
+	return only, file, candidate
+}
+
+// leaseBeforeEnrollment reads file, and requires that the reply precedes its own log entry.
+func (mount *mount) leaseBeforeEnrollment(file uint64) {
+	group := mount.site.getGroup(file)
+	mount.runTask(func() { mount.readFragment(file, query{}) })
+	if !group.leasedMounts[mount.id] || group.view.IsRegistered(mount.id) {
+		mount.sim.reportViolation("mount %d has no lease, or has waited for its log entry", mount.id)
+	}
+}
+
+func TestNewLeaderWaitsForTheLeaseOfACandidate(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		_, file, candidate := sim.startLaunch()
+		candidate.leaseBeforeEnrollment(file)
+		sim.requireSaveAfterExpiry(sim.mounts[0], candidate, file)
+	})
+}
+
+func TestNewLeaderDoesNotWaitForACandidateThatAnswersOrIsGone(t *testing.T) {
+	for _, isGone := range []bool{false, true} {
+		runScenario(t, func(sim *simulation) {
+			group, file, candidate := sim.startLaunch()
+			if isGone {
+				candidate.crashProcess()
+				sim.runFor(2 * lease.RenewalInterval)
+			}
+			saver, restart := sim.mounts[0], crashNode(group.leader.node)
+			saver.checkDuration("the save", 1500*time.Millisecond, func() { saver.expectSuccess("save", saver.saveFile(file, true)) })
+			restart()
+		})
+	}
+}
+
+func TestCandidateIsRegisteredBeforeItsMutation(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		group, file, candidate := sim.startLaunch()
+		candidate.leaseBeforeEnrollment(file)
+		candidate.runTask(func() { candidate.setAttributes(file, &pb.SetAttributes{Mode: new(uint32(0o600))}) })
+		if !group.view.IsRegistered(candidate.id) {
+			sim.reportViolation("mount %d is not registered after its mutation", candidate.id)
+		}
+	})
+}
+
+func TestCandidatesEndWithTheLaunch(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		group, _, candidate := sim.startLaunch()
+		if sim.runFor(20 * time.Second); isEnrolled(group.view, candidate.id) || group.view.IsRegistered(candidate.id) {
+			sim.reportViolation("mount %d has never used the shard, and is still in its rows", candidate.id)
+		}
+	})
 }

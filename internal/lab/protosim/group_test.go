@@ -29,6 +29,8 @@ type group struct {
 	leader *replica
 	term   uint64
 	held   []heldMessage
+	// leasedMounts has the mounts that have got a lease since their last removal from the registry.
+	leasedMounts map[uint64]bool
 }
 
 type loggedCommand struct {
@@ -43,7 +45,7 @@ type heldMessage struct {
 
 func newGroup(site *site, shard uint32) *group {
 	rows := kv.NewMemory()
-	return &group{site: site, shard: shard, rows: rows, view: state.NewView(rows)}
+	return &group{site: site, shard: shard, rows: rows, view: state.NewView(rows), leasedMounts: map[uint64]bool{}}
 }
 
 // recordCommand checks that all replicas apply the same log.
@@ -74,6 +76,9 @@ func (group *group) publishCommands(index uint64) {
 		sim.writeTrace("apply shard%d.%d index %d %v => %v %v", group.site.number, group.shard, logged.index, command, result.Code, &pb.FragmentList{Fragments: result.Fragments})
 		sim.noteStep()
 		group.checkCommandFormat(result.Fragments)
+		if command.GetRegistryBatch() != nil || command.GetChangeHolderRegistry() != nil {
+			group.checkRegistry(result)
+		}
 		sim.checkOwners(group.shard, result.Fragments)
 		sim.counts["handoff"] += min(len(command.GetRelease().GetCandidates()), len(result.Fragments))
 		sim.countPaging(command, result.Fragments)

@@ -155,7 +155,12 @@ func getProfile(seed uint64) profile { return profiles[seed%uint64(len(profiles)
 func runSeed(seed uint64) (*simulation, error) { return runProfile(seed, getProfile(seed)) }
 
 func runProfile(seed uint64, selected profile) (*simulation, error) {
-	return runSimulation(seed, getTraceOutput(), func(sim *simulation) { sim.runWorkload(selected) })
+	return runSimulation(seed, getTraceOutput(), func(sim *simulation) {
+		if seed%3 == 0 {
+			sim.minLaunchSize = 1
+		}
+		sim.runWorkload(selected)
+	})
 }
 
 func (sim *simulation) runWorkload(selected profile) {

@@ -53,6 +53,8 @@ type simulation struct {
 	lastStepTime time.Duration
 	// paging is the zero value for the default limits. Set it before startCluster.
 	paging shard.PagingLimits
+	// minLaunchSize is shard.Config.MinLaunchSize. Set it before startCluster.
+	minLaunchSize int
 	// forbidsErrors makes every refusal and every fence a violation.
 	forbidsErrors bool
 	// defersEvictions keeps the holds of crashed mounts, which otherwise count as evicted.

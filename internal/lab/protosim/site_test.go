@@ -186,6 +186,7 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 	config.Paging, config.Formats, sim.formats.lastNode = sim.paging, replica.node.formats, replica.node
 	config.GetTrashRetention = func() time.Duration { return sim.trash.retention }
 	config.FencedMounts = replica.node.fencedMounts
+	config.MinLaunchSize, config.ListConnectedMounts = sim.minLaunchSize, replica.node.listConnectedMounts
 	config.GetMountCertificate, config.IsEvicted = getMountCertificate, sim.isEvicted
 	if sim.keepsTotals {
 		replica.usage = countRows((&environment{replica: replica}).GetReader())

@@ -15,7 +15,7 @@
 //     granted, and its leases are recalled. It stays frozen until the command is applied.
 //   - Until the holders of earlier terms have discarded their leases or expired, the leader changes
 //     nothing that they may have leased and acknowledges no recall of it. That is everything, unless they have a lease.Summary.
-//   - A holder gets a lease only after the log entry that enrolls it has been applied. Mounts share such entries.
+//   - A holder gets a lease only after a log entry that enrolls it, or lists it as a candidate, has been applied. Mounts share such entries.
 //   - A peer's session is renewed only after a ChangeHolderRegistry of this term that no suspension has followed.
 //   - Reads never wait for a mutation: on a frozen fragment they are answered without a lease.
 //   - Every wait depends on a named peer, and ends with CODE_UNREACHABLE when that peer has not

@@ -75,6 +75,10 @@ type Config struct {
 	// GetMountCertificate returns the certificate of a mount that is connected to the node, or nil. IsEvicted takes such a result.
 	GetMountCertificate func(mount uint64) *pb.MountCertificate
 	IsEvicted           func(certificate *pb.MountCertificate) bool
+	// ListConnectedMounts, if not nil, returns a new list of the mounts that are connected to the node.
+	ListConnectedMounts func() []uint64
+	// MinLaunchSize is 0 for defaultMinLaunchSize. A simulation uses a small one.
+	MinLaunchSize int
 	// GetSiteName names a site in refusals and explanations.
 	GetSiteName func(site uint32) string
 	// GetSiteSilence returns for how long the node has had no round trip with a site. A new leader
@@ -148,6 +152,7 @@ func NewLeader(config Config, env Environment) *Leader {
 		config.FencedMounts = NewFencedMounts(func(uint64) MountLink { return LinkUnread })
 	}
 	config.DirectTotals = cmp.Or(config.DirectTotals, new(state.DirectTotals))
+	config.MinLaunchSize = cmp.Or(config.MinLaunchSize, defaultMinLaunchSize)
 	leader := newLeader(config, env)
 	leader.recordActiveFormat(leader.view.GetFormat())
 	leader.registry.loadHolders()

@@ -24,6 +24,7 @@ const (
 )
 
 func (registry *holderRegistry) serveFindReferences(query *pb.FindReferences) *pb.Reply {
+	registry.waitForDeferredEnrollments()
 	if query.GetListsWriters() {
 		return registry.listLocalWriters()
 	}

@@ -42,8 +42,9 @@ type holderRegistry struct {
 	areEarlierSummariesEnded bool
 	earlierSummariesEnded    task.Signal
 	// requests is that of the Leader.
-	requests requestSet
-	batches  registryBatchQueue
+	requests   requestSet
+	batches    registryBatchQueue
+	candidates candidateSet
 	// unwatchedMounts has the mounts that watchExpiredMount has not asked yet.
 	unwatchedMounts []uint64
 }
@@ -136,9 +137,10 @@ func (registry *holderRegistry) enrollHolder(holder lease.Holder) {
 		defer registry.expediteBatches()()
 		registry.enrollWithNextBatch(holder)
 	}
+	registry.waitUntilRegistered(holder.Mount)
 }
 
-// enrollWithNextBatch is enrollHolder that may take up to registryBatchInterval longer.
+// enrollWithNextBatch is enrollHolder that may take up to registryBatchInterval longer, and leaves a deferred enrollment deferred.
 func (registry *holderRegistry) enrollWithNextBatch(holder lease.Holder) {
 	if holder.Mount != 0 && !registry.areEarlierSummariesEnded {
 		registry.waitUntilEarlierSummariesEnd()
@@ -149,6 +151,9 @@ func (registry *holderRegistry) enrollWithNextBatch(holder lease.Holder) {
 	}
 	defer registry.holderLocks.Lock(registry.scheduler, holder)()
 	if !registry.isEnrolled(holder) {
+		if holder.Mount != 0 && !registry.registered[holder] {
+			registry.recordNewMount()
+		}
 		if registry.proposeChange(holder, false); holder.Mount == 0 {
 			registry.renewalStates[holder.Site] = renewalActive
 		}
@@ -160,7 +165,7 @@ func (registry *holderRegistry) enrollWithNextBatch(holder lease.Holder) {
 
 // startEnrollment enrolls the mount holder in the background, unless another task is changing its registration.
 func (registry *holderRegistry) startEnrollment(holder lease.Holder) {
-	if !registry.isEnrolled(holder) && !registry.isChanging(holder) {
+	if !registry.isEnrolled(holder) && !registry.isChanging(holder) && !registry.admitCandidate(holder) {
 		registry.scheduler.Go(func() { registry.enrollWithNextBatch(holder) })
 	}
 }
@@ -169,7 +174,7 @@ func (registry *holderRegistry) startEnrollment(holder lease.Holder) {
 // log can enroll hundreds of mounts.
 func (registry *holderRegistry) enrollReader(request *pb.Message) {
 	holder := getHolder(request.From)
-	if registry.isEnrolled(holder) {
+	if registry.isEnrolled(holder) || registry.admitCandidate(holder) {
 		return
 	}
 	if request.Class >= pb.Class_CLASS_PREFETCH {
@@ -197,6 +202,7 @@ func (registry *holderRegistry) startRemoval(holder lease.Holder) {
 func (registry *holderRegistry) serveExitReport(holder lease.Holder) *pb.Reply {
 	defer registry.expediteBatches()()
 	defer registry.holderLocks.Lock(registry.scheduler, holder)()
+	registry.waitUntilRegistered(holder.Mount)
 	if (registry.view.IsRegistered(holder.Mount) || registry.view.IsSilent(holder.Mount)) && !registry.view.HasExited(holder.Mount) {
 		change := &pb.ChangeHolderRegistry{Site: holder.Site, Mount: holder.Mount, Remove: !registry.registered[holder], HasExited: true}
 		registry.commitChange(change)
@@ -224,9 +230,11 @@ func (registry *holderRegistry) loadHolders() {
 		registry.earlierSummaries[lease.Holder{Site: registry.config.Site, Mount: mount}] = summary
 	}
 	registry.config.LeaseEnds.summaries = nil // The replica keeps changing its map.
-	registry.view.ScanHolderRegistry(func(site uint32, mount uint64) {
-		holder := lease.Holder{Site: site, Mount: mount}
-		registry.registered[holder], registry.unrecoveredHolders[holder] = true, registry.getEarlierLeaseEnd(holder)
-		registry.areEarlierSummariesEnded = registry.areEarlierSummariesEnded && mount == 0
-	})
+	registry.view.ScanHolderRegistry(func(site uint32, mount uint64) { registry.addEarlierHolder(lease.Holder{Site: site, Mount: mount}) })
+	registry.loadCandidates()
+}
+
+func (registry *holderRegistry) addEarlierHolder(holder lease.Holder) {
+	registry.registered[holder], registry.unrecoveredHolders[holder] = true, registry.getEarlierLeaseEnd(holder)
+	registry.areEarlierSummariesEnded = registry.areEarlierSummariesEnded && holder.Mount == 0
 }

@@ -21,8 +21,9 @@ const (
 )
 
 type registryBatch struct {
-	changes []*pb.ChangeHolderRegistry
-	applied task.Signal
+	command   pb.RegistryBatch
+	isApplied bool
+	applied   task.Signal
 }
 
 // registryBatchQueue has the changes of mounts that have not been proposed. Its zero value is empty.
@@ -41,16 +42,28 @@ func (registry *holderRegistry) commitChange(change *pb.ChangeHolderRegistry) {
 		registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
 		return
 	}
+	registry.queueDeferredEnrollments() // One of them may be about the same mount.
+	batch := registry.getOpenBatch()
+	batch.command.Changes = append(batch.command.Changes, change)
+	registry.waitForBatch(batch)
+}
+
+// getOpenBatch returns the last batch of the queue, which has room for a change. The caller must fill it before it waits.
+func (registry *holderRegistry) getOpenBatch() *registryBatch {
 	queue := &registry.batches
-	if count := len(queue.waiting); count == 0 || len(queue.waiting[count-1].changes) == maxRegistryBatchLength {
+	if count := len(queue.waiting); count == 0 || len(queue.waiting[count-1].command.Changes) == maxRegistryBatchLength {
 		queue.waiting = append(queue.waiting, new(registryBatch))
 	}
-	batch := queue.waiting[len(queue.waiting)-1]
-	batch.changes = append(batch.changes, change)
 	if queue.proposerLock.TryGo(registry.scheduler, registry.proposeBatches); queue.urgentCount > 0 {
 		queue.becameUrgent.Notify()
 	}
-	registry.scheduler.Wait(&batch.applied, task.Never)
+	return queue.waiting[len(queue.waiting)-1]
+}
+
+func (registry *holderRegistry) waitForBatch(batch *registryBatch) {
+	if !batch.isApplied {
+		registry.scheduler.Wait(&batch.applied, task.Never)
+	}
 }
 
 // expediteBatches suspends registryBatchInterval until finish is called.
@@ -65,7 +78,8 @@ func (registry *holderRegistry) proposeBatches() {
 	for queue := &registry.batches; len(queue.waiting) > 0; {
 		batch := queue.waiting[0]
 		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
-		registry.proposeCommand(&pb.Command{Kind: &pb.Command_RegistryBatch{RegistryBatch: &pb.RegistryBatch{Changes: batch.changes}}})
+		registry.proposeCommand(&pb.Command{Kind: &pb.Command_RegistryBatch{RegistryBatch: &batch.command}})
+		batch.isApplied = true
 		batch.applied.Notify()
 		tickTime := clock.GetSiteTickTime(registry.env.GetWallTime(), registry.config.Site)
 		deadline := registry.env.Now().Add(registryBatchInterval - tickTime%registryBatchInterval)

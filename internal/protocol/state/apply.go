@@ -114,7 +114,7 @@ func (program Program) Apply(site, shard uint32, store kv.Store, index uint64, e
 	case *pb.Command_ChangeHolderRegistry:
 		result = state.changeRegistry(kind.ChangeHolderRegistry)
 	case *pb.Command_RegistryBatch:
-		result = state.changeRegistry(kind.RegistryBatch.Changes...)
+		result = state.applyRegistryBatch(kind.RegistryBatch)
 	case *pb.Command_ChangeOrphanHolds:
 		state.changeOrphanHolds(kind.ChangeOrphanHolds)
 	case *pb.Command_SummarizeLeases:
@@ -150,20 +150,6 @@ func (program Program) Apply(site, shard uint32, store kv.Store, index uint64, e
 	}
 	result.StartsTrash = state.startsTrash
 	return result
-}
-
-func (state *machine) changeRegistry(changes ...*pb.ChangeHolderRegistry) *Result {
-	for _, change := range changes {
-		state.setFlag(makeKey(tableHolderRegistry, uint64(change.Site), change.Mount), !change.Remove)
-		if change.ChangesRegistration {
-			state.setFlag(makeKey(tableMount, change.Mount), !change.Remove)
-		}
-		if change.HasExited {
-			state.recordExit(change.Mount)
-		}
-		state.updateSilentMount(change)
-	}
-	return &Result{RegistryChanges: changes}
 }
 
 // setFlag creates or deletes a row without a value.

@@ -21,6 +21,7 @@ const (
 	tableOutbox         = 'o' // destination site, sequence -> Transfer
 	tablePointer        = 'p' // fragment -> Pointer
 	tableHolderRegistry = 'r' // site, mount
+	tableCandidates     = 'R' // -> CandidateList, unless that is empty
 	tablePin            = 's' // directory -> Pin
 	tableDecisionCopy   = 't' // coordinator's site, shard, transaction -> Decision, at a participant
 	tableMount          = 'u' // mount: it may refer to fragments of this shard

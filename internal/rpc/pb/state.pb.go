@@ -2086,8 +2086,10 @@ func (x *ChangeHolderRegistry) GetHoldsExpiryTimeNs() int64 {
 
 // RegistryBatch has the effect of its changes in order. It is logged from format version 5.
 type RegistryBatch struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Changes       []*ChangeHolderRegistry `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	state   protoimpl.MessageState  `protogen:"open.v1"`
+	Changes []*ChangeHolderRegistry `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// candidates, if present, replaces the stored list.
+	Candidates    *CandidateList `protobuf:"bytes,2,opt,name=candidates,proto3" json:"candidates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2129,6 +2131,58 @@ func (x *RegistryBatch) GetChanges() []*ChangeHolderRegistry {
 	return nil
 }
 
+func (x *RegistryBatch) GetCandidates() *CandidateList {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+// CandidateList has, in ascending order, mounts of the shard's site that count as enrolled and registered without a row of their own.
+type CandidateList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mounts        []uint64               `protobuf:"fixed64,1,rep,packed,name=mounts,proto3" json:"mounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CandidateList) Reset() {
+	*x = CandidateList{}
+	mi := &file_state_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CandidateList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CandidateList) ProtoMessage() {}
+
+func (x *CandidateList) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CandidateList.ProtoReflect.Descriptor instead.
+func (*CandidateList) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CandidateList) GetMounts() []uint64 {
+	if x != nil {
+		return x.Mounts
+	}
+	return nil
+}
+
 // ChangeOrphanHolds is logged from format version 5.
 type ChangeOrphanHolds struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2143,7 +2197,7 @@ type ChangeOrphanHolds struct {
 
 func (x *ChangeOrphanHolds) Reset() {
 	*x = ChangeOrphanHolds{}
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2209,7 @@ func (x *ChangeOrphanHolds) String() string {
 func (*ChangeOrphanHolds) ProtoMessage() {}
 
 func (x *ChangeOrphanHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2222,7 @@ func (x *ChangeOrphanHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeOrphanHolds.ProtoReflect.Descriptor instead.
 func (*ChangeOrphanHolds) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{25}
+	return file_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeOrphanHolds) GetAdded() []*OrphanHold {
@@ -2204,7 +2258,7 @@ type SummarizeLeases struct {
 
 func (x *SummarizeLeases) Reset() {
 	*x = SummarizeLeases{}
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2270,7 @@ func (x *SummarizeLeases) String() string {
 func (*SummarizeLeases) ProtoMessage() {}
 
 func (x *SummarizeLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2283,7 @@ func (x *SummarizeLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizeLeases.ProtoReflect.Descriptor instead.
 func (*SummarizeLeases) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{26}
+	return file_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SummarizeLeases) GetEndsEarlier() bool {
@@ -2258,7 +2312,7 @@ type LeaseSummary struct {
 
 func (x *LeaseSummary) Reset() {
 	*x = LeaseSummary{}
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2324,7 @@ func (x *LeaseSummary) String() string {
 func (*LeaseSummary) ProtoMessage() {}
 
 func (x *LeaseSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2337,7 @@ func (x *LeaseSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseSummary.ProtoReflect.Descriptor instead.
 func (*LeaseSummary) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{27}
+	return file_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeaseSummary) GetMount() uint64 {
@@ -2316,7 +2370,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_state_proto_msgTypes[28]
+	mi := &file_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2382,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[28]
+	mi := &file_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2395,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{28}
+	return file_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Pin) GetInode() *Inode {
@@ -2525,9 +2579,14 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"has_exited\x18\t \x01(\bR\thasExited\x120\n" +
 	"\x14holds_expiry_time_ns\x18\xea\x03 \x01(\x10R\x11holdsExpiryTimeNsB\x15\n" +
-	"\x13_remaining_lease_ns\"G\n" +
+	"\x13_remaining_lease_ns\"~\n" +
 	"\rRegistryBatch\x126\n" +
-	"\achanges\x18\x01 \x03(\v2\x1c.roamfs.ChangeHolderRegistryR\achanges\"\x94\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x1c.roamfs.ChangeHolderRegistryR\achanges\x125\n" +
+	"\n" +
+	"candidates\x18\x02 \x01(\v2\x15.roamfs.CandidateListR\n" +
+	"candidates\"'\n" +
+	"\rCandidateList\x12\x16\n" +
+	"\x06mounts\x18\x01 \x03(\x06R\x06mounts\"\x94\x01\n" +
 	"\x11ChangeOrphanHolds\x12(\n" +
 	"\x05added\x18\x01 \x03(\v2\x12.roamfs.OrphanHoldR\x05added\x12,\n" +
 	"\aremoved\x18\x02 \x03(\v2\x12.roamfs.OrphanHoldR\aremoved\x12'\n" +
@@ -2555,7 +2614,7 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_state_proto_goTypes = []any{
 	(*Command)(nil),              // 0: roamfs.Command
 	(*DropLoanBackups)(nil),      // 1: roamfs.DropLoanBackups
@@ -2582,109 +2641,111 @@ var file_state_proto_goTypes = []any{
 	(*UpdatePointers)(nil),       // 22: roamfs.UpdatePointers
 	(*ChangeHolderRegistry)(nil), // 23: roamfs.ChangeHolderRegistry
 	(*RegistryBatch)(nil),        // 24: roamfs.RegistryBatch
-	(*ChangeOrphanHolds)(nil),    // 25: roamfs.ChangeOrphanHolds
-	(*SummarizeLeases)(nil),      // 26: roamfs.SummarizeLeases
-	(*LeaseSummary)(nil),         // 27: roamfs.LeaseSummary
-	(*Pin)(nil),                  // 28: roamfs.Pin
-	(*Prepare)(nil),              // 29: roamfs.Prepare
-	(*Resolve)(nil),              // 30: roamfs.Resolve
-	(*TransactionID)(nil),        // 31: roamfs.TransactionID
-	(*Inode)(nil),                // 32: roamfs.Inode
-	(*RevokePin)(nil),            // 33: roamfs.RevokePin
-	(*StoredWorkingSet)(nil),     // 34: roamfs.StoredWorkingSet
-	(*Recover)(nil),              // 35: roamfs.Recover
-	(*EntryBatch)(nil),           // 36: roamfs.EntryBatch
-	(*EntryCopy)(nil),            // 37: roamfs.EntryCopy
-	(*DiscardTrash)(nil),         // 38: roamfs.DiscardTrash
-	(*PeerTrash)(nil),            // 39: roamfs.PeerTrash
-	(*Pointer)(nil),              // 40: roamfs.Pointer
-	(*MoveOrder)(nil),            // 41: roamfs.MoveOrder
-	(*Credentials)(nil),          // 42: roamfs.Credentials
-	(*BatchedChange)(nil),        // 43: roamfs.BatchedChange
-	(*Origin)(nil),               // 44: roamfs.Origin
-	(*FreezeTree)(nil),           // 45: roamfs.FreezeTree
-	(*Reference)(nil),            // 46: roamfs.Reference
-	(*Operation)(nil),            // 47: roamfs.Operation
-	(*Decision)(nil),             // 48: roamfs.Decision
-	(*Slice)(nil),                // 49: roamfs.Slice
-	(*Abandoned)(nil),            // 50: roamfs.Abandoned
-	(Code)(0),                    // 51: roamfs.Code
-	(*Extent)(nil),               // 52: roamfs.Extent
-	(*Speculation)(nil),          // 53: roamfs.Speculation
-	(*Entry)(nil),                // 54: roamfs.Entry
-	(*Deliver)(nil),              // 55: roamfs.Deliver
-	(*OrphanHold)(nil),           // 56: roamfs.OrphanHold
+	(*CandidateList)(nil),        // 25: roamfs.CandidateList
+	(*ChangeOrphanHolds)(nil),    // 26: roamfs.ChangeOrphanHolds
+	(*SummarizeLeases)(nil),      // 27: roamfs.SummarizeLeases
+	(*LeaseSummary)(nil),         // 28: roamfs.LeaseSummary
+	(*Pin)(nil),                  // 29: roamfs.Pin
+	(*Prepare)(nil),              // 30: roamfs.Prepare
+	(*Resolve)(nil),              // 31: roamfs.Resolve
+	(*TransactionID)(nil),        // 32: roamfs.TransactionID
+	(*Inode)(nil),                // 33: roamfs.Inode
+	(*RevokePin)(nil),            // 34: roamfs.RevokePin
+	(*StoredWorkingSet)(nil),     // 35: roamfs.StoredWorkingSet
+	(*Recover)(nil),              // 36: roamfs.Recover
+	(*EntryBatch)(nil),           // 37: roamfs.EntryBatch
+	(*EntryCopy)(nil),            // 38: roamfs.EntryCopy
+	(*DiscardTrash)(nil),         // 39: roamfs.DiscardTrash
+	(*PeerTrash)(nil),            // 40: roamfs.PeerTrash
+	(*Pointer)(nil),              // 41: roamfs.Pointer
+	(*MoveOrder)(nil),            // 42: roamfs.MoveOrder
+	(*Credentials)(nil),          // 43: roamfs.Credentials
+	(*BatchedChange)(nil),        // 44: roamfs.BatchedChange
+	(*Origin)(nil),               // 45: roamfs.Origin
+	(*FreezeTree)(nil),           // 46: roamfs.FreezeTree
+	(*Reference)(nil),            // 47: roamfs.Reference
+	(*Operation)(nil),            // 48: roamfs.Operation
+	(*Decision)(nil),             // 49: roamfs.Decision
+	(*Slice)(nil),                // 50: roamfs.Slice
+	(*Abandoned)(nil),            // 51: roamfs.Abandoned
+	(Code)(0),                    // 52: roamfs.Code
+	(*Extent)(nil),               // 53: roamfs.Extent
+	(*Speculation)(nil),          // 54: roamfs.Speculation
+	(*Entry)(nil),                // 55: roamfs.Entry
+	(*Deliver)(nil),              // 56: roamfs.Deliver
+	(*OrphanHold)(nil),           // 57: roamfs.OrphanHold
 }
 var file_state_proto_depIdxs = []int32{
 	10, // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
 	11, // 1: roamfs.Command.execute:type_name -> roamfs.Execute
-	29, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
-	30, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
-	31, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
+	30, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
+	31, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
+	32, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
 	17, // 5: roamfs.Command.release:type_name -> roamfs.Release
 	20, // 6: roamfs.Command.install:type_name -> roamfs.Install
 	21, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
 	22, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
 	23, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
-	26, // 10: roamfs.Command.summarize_leases:type_name -> roamfs.SummarizeLeases
-	32, // 11: roamfs.Command.store_pin:type_name -> roamfs.Inode
-	33, // 12: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
+	27, // 10: roamfs.Command.summarize_leases:type_name -> roamfs.SummarizeLeases
+	33, // 11: roamfs.Command.store_pin:type_name -> roamfs.Inode
+	34, // 12: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
 	8,  // 13: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
 	9,  // 14: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
-	34, // 15: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
+	35, // 15: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
 	4,  // 16: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
 	5,  // 17: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
 	6,  // 18: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
 	7,  // 19: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
-	35, // 20: roamfs.Command.recover:type_name -> roamfs.Recover
-	36, // 21: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
-	37, // 22: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
+	36, // 20: roamfs.Command.recover:type_name -> roamfs.Recover
+	37, // 21: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
+	38, // 22: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
 	1,  // 23: roamfs.Command.drop_loan_backups:type_name -> roamfs.DropLoanBackups
 	2,  // 24: roamfs.Command.set_move_orders:type_name -> roamfs.SetMoveOrders
 	3,  // 25: roamfs.Command.apply_changes:type_name -> roamfs.ApplyChanges
-	38, // 26: roamfs.Command.discard_trash:type_name -> roamfs.DiscardTrash
-	39, // 27: roamfs.Command.record_peer_trash:type_name -> roamfs.PeerTrash
-	25, // 28: roamfs.Command.change_orphan_holds:type_name -> roamfs.ChangeOrphanHolds
+	39, // 26: roamfs.Command.discard_trash:type_name -> roamfs.DiscardTrash
+	40, // 27: roamfs.Command.record_peer_trash:type_name -> roamfs.PeerTrash
+	26, // 28: roamfs.Command.change_orphan_holds:type_name -> roamfs.ChangeOrphanHolds
 	24, // 29: roamfs.Command.registry_batch:type_name -> roamfs.RegistryBatch
-	40, // 30: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
-	41, // 31: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
-	42, // 32: roamfs.ApplyChanges.credentials:type_name -> roamfs.Credentials
-	43, // 33: roamfs.ApplyChanges.changes:type_name -> roamfs.BatchedChange
-	44, // 34: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	32, // 35: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	45, // 36: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	42, // 37: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	46, // 38: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	46, // 39: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	46, // 40: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	44, // 41: roamfs.Execute.origin:type_name -> roamfs.Origin
-	47, // 42: roamfs.Execute.operations:type_name -> roamfs.Operation
-	48, // 43: roamfs.Execute.decision:type_name -> roamfs.Decision
+	41, // 30: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
+	42, // 31: roamfs.SetMoveOrders.order:type_name -> roamfs.MoveOrder
+	43, // 32: roamfs.ApplyChanges.credentials:type_name -> roamfs.Credentials
+	44, // 33: roamfs.ApplyChanges.changes:type_name -> roamfs.BatchedChange
+	45, // 34: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	33, // 35: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	46, // 36: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	43, // 37: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	47, // 38: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	47, // 39: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	47, // 40: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	45, // 41: roamfs.Execute.origin:type_name -> roamfs.Origin
+	48, // 42: roamfs.Execute.operations:type_name -> roamfs.Operation
+	49, // 43: roamfs.Execute.decision:type_name -> roamfs.Decision
 	16, // 44: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	49, // 45: roamfs.SlicePage.slices:type_name -> roamfs.Slice
-	29, // 46: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	50, // 45: roamfs.SlicePage.slices:type_name -> roamfs.Slice
+	30, // 46: roamfs.Intent.prepare:type_name -> roamfs.Prepare
 	13, // 47: roamfs.IntentList.intents:type_name -> roamfs.Intent
 	16, // 48: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	50, // 49: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	51, // 50: roamfs.Outcome.code:type_name -> roamfs.Code
+	51, // 49: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	52, // 50: roamfs.Outcome.code:type_name -> roamfs.Code
 	18, // 51: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	52, // 52: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	53, // 52: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
 	19, // 53: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
-	53, // 54: roamfs.ReleaseCandidate.speculation:type_name -> roamfs.Speculation
-	54, // 55: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
-	55, // 56: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	40, // 57: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	54, // 54: roamfs.ReleaseCandidate.speculation:type_name -> roamfs.Speculation
+	55, // 55: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
+	56, // 56: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	41, // 57: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
 	23, // 58: roamfs.RegistryBatch.changes:type_name -> roamfs.ChangeHolderRegistry
-	56, // 59: roamfs.ChangeOrphanHolds.added:type_name -> roamfs.OrphanHold
-	56, // 60: roamfs.ChangeOrphanHolds.removed:type_name -> roamfs.OrphanHold
-	27, // 61: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
-	32, // 62: roamfs.Pin.inode:type_name -> roamfs.Inode
-	32, // 63: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	25, // 59: roamfs.RegistryBatch.candidates:type_name -> roamfs.CandidateList
+	57, // 60: roamfs.ChangeOrphanHolds.added:type_name -> roamfs.OrphanHold
+	57, // 61: roamfs.ChangeOrphanHolds.removed:type_name -> roamfs.OrphanHold
+	28, // 62: roamfs.SummarizeLeases.summaries:type_name -> roamfs.LeaseSummary
+	33, // 63: roamfs.Pin.inode:type_name -> roamfs.Inode
+	33, // 64: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2738,7 +2799,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

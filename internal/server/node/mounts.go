@@ -72,17 +72,20 @@ func (table *mountTable) isBound(route mountRoute, conn *transport.Conn) bool {
 	return table.connByRoute[route] == conn
 }
 
-// getCount leaves out the clients that take the scheduled snapshots.
-func (table *mountTable) getCount() (mountCount int) {
+// listMountIDs leaves out the clients that take the scheduled snapshots.
+func (table *mountTable) listMountIDs() []uint64 {
 	table.mutex.RLock()
 	defer table.mutex.RUnlock()
+	mounts := make([]uint64, 0, len(table.connByRoute)/2)
 	for route, conn := range table.connByRoute {
 		if !route.isHeartbeat && !conn.IsNodeClient() {
-			mountCount++
+			mounts = append(mounts, route.mount)
 		}
 	}
-	return mountCount
+	return mounts
 }
+
+func (table *mountTable) getCount() int { return len(table.listMountIDs()) }
 
 func (table *mountTable) bindRoute(route mountRoute, conn *transport.Conn) error {
 	if table.isBound(route, conn) {

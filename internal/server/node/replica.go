@@ -231,7 +231,7 @@ func (replica *shardReplica) restartLeader() {
 			GetStarvationAllowance: replica.node.endpoint.GetStarvationAllowance, DirectTotals: &replica.usage.Direct,
 			CacheBudget: &replica.node.cacheBudget, LeaseEnds: replica.leaseEnds, ReportRollback: replica.node.admission.recordLastingObjection,
 			Formats: &replica.node.formats, FencedMounts: replica.node.router.fenced, Paging: replica.node.paging, LoggedOutages: replica.outages,
-			GetMountCertificate: replica.node.getMountCertificate, IsEvicted: replica.node.isMountEvicted,
+			GetMountCertificate: replica.node.getMountCertificate, IsEvicted: replica.node.isMountEvicted, ListConnectedMounts: replica.node.router.mounts.listMountIDs,
 			RecordMutation: replica.node.recordMutation, RecordBatch: replica.node.recordBatch,
 			RelayPolicy: replica.node.relayPolicy, SelectRelayNode: func(mount uint64) uint32 { return replica.node.selectRelayNode(replica.number, mount) },
 		}, environment)
