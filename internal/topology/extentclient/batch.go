@@ -146,8 +146,9 @@ func (queue *readQueue) checkBatchLocked(running *batch, now time.Time, loads lo
 			queue.sendSingleLocked(next)
 		}
 	}
-	if age >= stallCheckInterval && (!isInBacklog || age >= cacheNodePingTimeout) {
-		client.probeSilentNode(running.node)
+	// A farm's machines all have batches pending at all nodes, so they ping less often than a single read does.
+	if silence := min(age, client.health.getTimeSinceSuccess(running.node)); silence >= cacheNodePingTimeout || silence >= stallCheckInterval && !isInBacklog {
+		client.probeNode(running.node)
 	}
 	switch {
 	case age >= stallCheckInterval && client.isAvoided(running.node), !slices.ContainsFunc(running.reads, (*queuedRead).isUnfinished):

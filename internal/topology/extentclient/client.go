@@ -166,7 +166,7 @@ func (client *Client) sendRead(ctx context.Context, read *pb.ExtentRead) (extent
 // CopyBlocks gets the blocks of read for a node that serves it instead of the extent's first node.
 func (client *Client) CopyBlocks(ctx context.Context, read *pb.ExtentRead) (extentrpc.Response, error) {
 	read = cloneRead(read, read.Class)
-	lane := getStripe(read) // The receiver may call a third node, so the call must not occupy extentrpc.LaneRead.
+	lane := client.getStripe(read) // The receiver may call a third node, so the call must not occupy extentrpc.LaneRead.
 	if extentrpc.IsBackground(read.Class) {
 		lane = extentrpc.LaneBackground
 	}
@@ -209,13 +209,6 @@ func (client *Client) probeNode(node uint32) {
 		// CallNode records the outcome.
 		_, _ = client.CallNode(ctx, node, transport.LaneControl, &pb.ExtentRequest{}, nil)
 	})
-}
-
-// probeSilentNode pings less often than probeNode. A farm's machines all have batches pending at all nodes.
-func (client *Client) probeSilentNode(node uint32) {
-	if client.health.getTimeSinceSuccess(node) >= stallCheckInterval {
-		client.probeNode(node)
-	}
 }
 
 // nodeResult is the outcome of one CallNode.

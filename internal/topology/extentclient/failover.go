@@ -81,12 +81,16 @@ func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentReque
 	if extentrpc.IsBackground(read.Class) || request.GetWarm() != nil {
 		lane = extentrpc.LaneBackground
 	} else if extentrpc.GetBlocks(read).GetCount() >= minStripedBlockCount {
-		lane = getStripe(read)
+		lane = client.getStripe(read)
 	}
 	return client.callCacheNodeOnLane(ctx, request, read, firstNode, lane)
 }
 
-func getStripe(read *pb.ExtentRead) transport.Lane {
+// getStripe selects one connection for all popular reads. The node's link limits those, and each connection costs it a handshake per client.
+func (client *Client) getStripe(read *pb.ExtentRead) transport.Lane {
+	if client.loads.isPopular() {
+		return extentrpc.LaneFirstStripe
+	}
 	return extentrpc.LaneFirstStripe + transport.Lane((read.Extent.Sequence+uint64(read.FirstBlock/extentrpc.MaxReadBlockCount))%stripeCount)
 }
 

@@ -3,6 +3,8 @@ package extentclient
 import (
 	"bytes"
 	"context"
+	"errors"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -250,5 +252,53 @@ func TestPromotedReadPassesTheQueue(t *testing.T) {
 		if last := len(finishTimes) - 1; !finishTimes[last].Before(finishTimes[last/4]) {
 			t.Errorf("the promoted read ended at %v, expected before the first quarter's %v", finishTimes[last], finishTimes[last/4])
 		}
+	})
+}
+
+// cutSite is a modelSite from which nothing arrives after cutTime. Its connections end as those of package transport do.
+type cutSite struct {
+	*modelSite
+	cutTime time.Time
+}
+
+func (site cutSite) CallNode(ctx context.Context, node uint32, lane transport.Lane, parts ...[]byte) ([]byte, error) {
+	callContext, cancel := context.WithDeadline(ctx, site.cutTime)
+	defer cancel()
+	if response, err := site.modelSite.CallNode(callContext, node, lane, parts...); time.Now().Before(site.cutTime) {
+		return response, err
+	}
+	select {
+	case <-time.After(time.Until(site.cutTime.Add(extentrpc.MaxDetectionDelay))):
+		return nil, net.ErrClosed
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestPromotedReadsAreRefusedInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount = 1000
+		site := newModelSite(1 << 20)
+		site.runClients(t, 2*modelPopularRead, readCount, replayReads)
+		client, cutTime := site.newClient(), time.Now().Add(400*time.Millisecond)
+		client.config.LAN = cutSite{site, cutTime}
+		results, promotions := make(chan error, readCount), make([]func(), readCount)
+		for index := range promotions {
+			promotions[index] = client.QueueRead(t.Context(), newModelRead(index), func(_ []byte, err error) { results <- err })
+		}
+		time.Sleep(time.Until(cutTime))
+		for _, promote := range promotions {
+			promote()
+		}
+		refusalCount := 0
+		for range readCount {
+			if errors.Is(<-results, extentrpc.ErrUnreachable) {
+				refusalCount++
+			}
+		}
+		if duration := time.Since(cutTime); refusalCount < readCount/2 || duration > 4500*time.Millisecond {
+			t.Errorf("%d reads were refused within %v, expected most of %d within 4.5 s", refusalCount, duration, readCount)
+		}
+		time.Sleep(time.Minute)
 	})
 }
