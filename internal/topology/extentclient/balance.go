@@ -20,6 +20,8 @@ const (
 	// A wait is much longer than another one if it exceeds slowFactor times that by minWaitDifference.
 	slowFactor        = 2
 	minWaitDifference = 20 * time.Millisecond
+	// A call of popular reads leaves a slow node after slowFactor times the typical wait and minOverdueAge. Each move doubles that.
+	minOverdueAge = 250 * time.Millisecond
 	// minMeasuredLength excludes the responses that pass a node's backlog from its latency.
 	minMeasuredLength = 4 << 10
 	// A node is selected for the extents of others only within answerValidity of its last response, since it may have left the site.
@@ -38,7 +40,7 @@ type nodeLoad struct {
 
 // getWait estimates the duration of a call. A latency fades, so that a node which was slow is tried again.
 func (load *nodeLoad) getWait(now time.Time) time.Duration {
-	wait := max(load.latency-now.Sub(load.measuredAt)/slowFactor, 0)
+	wait := max(load.latency-now.Sub(load.measuredAt), 0)
 	if load.pendingCount > 0 {
 		wait = max(wait, now.Sub(load.progressAt))
 	}
@@ -153,4 +155,17 @@ func (client *Client) takeLoadSnapshot() (loads loadSnapshot) {
 // isSlow reports whether node should get no further batch. It is false for one of the candidates, if there is any.
 func (loads loadSnapshot) isSlow(node uint32) bool {
 	return len(loads.candidates) > 0 && isMuchLonger(loads.waits[node], loads.typicalWait)
+}
+
+// isOverdue reports whether a call that has waited at node for age should move, after moveCount earlier moves.
+func (loads loadSnapshot) isOverdue(node uint32, age time.Duration, moveCount int) bool {
+	return loads.isSlow(node) && age >= (slowFactor*loads.typicalWait+minOverdueAge)<<moveCount
+}
+
+// selectFastNode returns a random one of the faster half of the candidates, or 0.
+func (loads loadSnapshot) selectFastNode() uint32 {
+	if len(loads.candidates) == 0 {
+		return 0
+	}
+	return loads.candidates[rand.IntN((len(loads.candidates)+1)/2)]
 }

@@ -14,9 +14,6 @@ import (
 const (
 	// joinTimeout is how long an application waits for a batch whose response is not yet on its way.
 	joinTimeout = 100 * time.Millisecond
-	// A batch of popular reads moves to other nodes after overdueFactor times the typical wait and minOverdueAge. Each move doubles that.
-	overdueFactor = 4
-	minOverdueAge = 250 * time.Millisecond
 	// After maxBatchFailureCount failed batches, a read is sent alone.
 	maxBatchFailureCount = 2
 )
@@ -153,7 +150,7 @@ func (queue *readQueue) checkBatchLocked(running *batch, now time.Time, loads lo
 	switch {
 	case age >= stallCheckInterval && client.isAvoided(running.node), !slices.ContainsFunc(running.reads, (*queuedRead).isUnfinished):
 		running.cancel()
-	case loads.isSlow(running.node) && age >= (overdueFactor*loads.typicalWait+minOverdueAge)<<moveCount:
+	case loads.isOverdue(running.node, age, moveCount):
 		running.isOverdue = true
 		running.cancel()
 	}

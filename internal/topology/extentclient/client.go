@@ -141,21 +141,22 @@ func (client *Client) ReadBlocks(ctx context.Context, extent *pb.Extent, blocks 
 
 // sendRead takes ownership of read.
 func (client *Client) sendRead(ctx context.Context, read *pb.ExtentRead) (extentrpc.Response, error) {
-	request, stored := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: read}}, extentrpc.GetStoredExtent(read)
-	var node uint32
-	if client.loads.isPopular() {
+	call, stored := client.newReadCall(read), extentrpc.GetStoredExtent(read)
+	if call.mayMove = true; client.loads.isPopular() {
 		first := client.GetFirstNode(stored)
 		if selected := client.selectNode(first); selected != first {
-			node, read.IsRedirected = selected, true
+			call.firstNode, read.IsRedirected = selected, true
 		}
 	}
-	read.AcceptsRedirect = client.config.FollowsRedirects && node == 0 && read.Excerpt == nil && extentrpc.GetBlocks(read).GetCount() >= minStripedBlockCount
-	received, err := client.callCacheNode(ctx, request, read, node)
-	if node = received.GetRedirectNode(); err == nil && read.AcceptsRedirect && node != 0 {
-		request = request.CloneVT() // A call to a slow node may still be encoding it.
-		read = request.GetRead()
-		read.AcceptsRedirect, read.IsRedirected = false, true
-		received, err = client.callCacheNode(ctx, request, read, client.selectNode(node))
+	read.AcceptsRedirect = client.config.FollowsRedirects && !read.IsRedirected && read.Excerpt == nil && extentrpc.GetBlocks(read).GetCount() >= minStripedBlockCount
+	received, err := client.callCacheNode(ctx, call)
+	for ; err == nil && received.RedirectNode != 0; received, err = client.callCacheNode(ctx, call) {
+		if !call.read.AcceptsRedirect {
+			call.moveCount++
+		}
+		redirected := client.newReadCall(cloneRead(read, read.Class)) // A call to a slow node may still be encoding read.
+		redirected.read.IsRedirected = true
+		call.request, call.read, call.lane, call.firstNode = redirected.request, redirected.read, redirected.lane, client.selectNode(received.RedirectNode)
 	}
 	if err != nil {
 		return extentrpc.Response{}, fmt.Errorf("read extent %v of site %d: %w", block.GetID(stored), stored.Site, err)
@@ -165,12 +166,15 @@ func (client *Client) sendRead(ctx context.Context, read *pb.ExtentRead) (extent
 
 // CopyBlocks gets the blocks of read for a node that serves it instead of the extent's first node.
 func (client *Client) CopyBlocks(ctx context.Context, read *pb.ExtentRead) (extentrpc.Response, error) {
-	read = cloneRead(read, read.Class)
-	lane := client.getStripe(read) // The receiver may call a third node, so the call must not occupy extentrpc.LaneRead.
-	if extentrpc.IsBackground(read.Class) {
-		lane = extentrpc.LaneBackground
+	call := client.newReadCall(cloneRead(read, read.Class))
+	if call.lane == extentrpc.LaneRead { // Its handlers may not call a third node.
+		call.lane = client.getStripe(read)
 	}
-	return client.callCacheNodeOnLane(ctx, &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: read}}, read, 0, lane)
+	return client.callCacheNode(ctx, call)
+}
+
+func (client *Client) newReadCall(read *pb.ExtentRead) failoverCall {
+	return client.newCacheCall(&pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: read}}, read)
 }
 
 // cloneRead returns a read of the same bytes without any option.

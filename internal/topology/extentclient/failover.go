@@ -45,6 +45,9 @@ type failoverCall struct {
 	isFinal func(error) bool
 	// startTime is that of the first attempt of a read for which an application waits, or zero.
 	startTime time.Time
+	// With mayMove, the call can end with a RedirectNode that the client has selected. moveCount counts those of the read.
+	mayMove   bool
+	moveCount int
 }
 
 // isAwaited reports whether an application waits for the call, or may be about to. A silent node must not hold up its prefetching either.
@@ -75,15 +78,24 @@ func (call failoverCall) getRequest(isHedge bool) *pb.ExtentRequest {
 	return hedge
 }
 
-// callCacheNode sends a read or warm, which the node answers with the help of other nodes and sites. firstNode may be 0.
-func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead, firstNode uint32) (extentrpc.Response, error) {
-	lane := extentrpc.LaneRead
-	if extentrpc.IsBackground(read.Class) || request.GetWarm() != nil {
-		lane = extentrpc.LaneBackground
-	} else if extentrpc.GetBlocks(read).GetCount() >= minStripedBlockCount {
-		lane = client.getStripe(read)
+// newCacheCall returns the call of a read or warm, which the node answers with the help of other nodes and sites.
+func (client *Client) newCacheCall(request *pb.ExtentRequest, read *pb.ExtentRead) failoverCall {
+	call := failoverCall{
+		request: request, read: read, lane: extentrpc.LaneRead,
+		mayCrossWAN: read.Extent.Site != client.config.Site,
+		isFinal: func(err error) bool {
+			return errors.Is(err, extentrpc.ErrNotFound) || errors.Is(err, extentrpc.ErrInvalid)
+		},
 	}
-	return client.callCacheNodeOnLane(ctx, request, read, firstNode, lane)
+	if extentrpc.IsBackground(read.Class) || request.GetWarm() != nil {
+		call.lane = extentrpc.LaneBackground
+	} else if extentrpc.GetBlocks(read).GetCount() >= minStripedBlockCount {
+		call.lane = client.getStripe(read)
+	}
+	if call.lane != extentrpc.LaneBackground {
+		call.startTime = time.Now()
+	}
+	return call
 }
 
 // getStripe selects one connection for all popular reads. The node's link limits those, and each connection costs it a handshake per client.
@@ -94,22 +106,12 @@ func (client *Client) getStripe(read *pb.ExtentRead) transport.Lane {
 	return extentrpc.LaneFirstStripe + transport.Lane((read.Extent.Sequence+uint64(read.FirstBlock/extentrpc.MaxReadBlockCount))%stripeCount)
 }
 
-func (client *Client) callCacheNodeOnLane(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead, firstNode uint32, lane transport.Lane) (received extentrpc.Response, err error) {
-	call := failoverCall{
-		request: request, read: read, lane: lane, firstNode: firstNode,
-		mayCrossWAN: read.Extent.Site != client.config.Site,
-		isFinal: func(err error) bool {
-			return errors.Is(err, extentrpc.ErrNotFound) || errors.Is(err, extentrpc.ErrInvalid)
-		},
-	}
-	if call.lane != extentrpc.LaneBackground {
-		call.startTime = time.Now()
-	}
+func (client *Client) callCacheNode(ctx context.Context, call failoverCall) (received extentrpc.Response, err error) {
 	err = extentrpc.RetryUntilRefusal(ctx, func() (err error) {
 		received, err = client.callAnyVoter(ctx, call)
 		return err
 	})
-	reportWANBytes(ctx, read, received.GetWanBytes())
+	reportWANBytes(ctx, call.read, received.GetWanBytes())
 	return received, err
 }
 
@@ -192,13 +194,19 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (exte
 			latestWait += tickInterval
 			if isInBacklog.Load() {
 				client.health.recordBacklog(nodes[startedCount-1])
+				if node := client.selectMove(call, nodes[startedCount-1], latestWait); node != 0 {
+					return extentrpc.Response{ExtentResponse: &pb.ExtentResponse{RedirectNode: node}}, nil
+				}
 			}
 			// If the next node has a backlog too, a second read would only lengthen it.
 			isCongested := isInBacklog.Load() && startedCount < len(nodes) && client.health.hasBacklog(nodes[startedCount])
 			if shouldStart = client.isStalled(call, nodes[startedCount-1:], latestWait, isCongested); isBackground {
 				continue
 			}
-			client.probeNode(nodes[startedCount-1])
+			// The machines of a farm all wait in the backlogs, and would each ping every node in every tick.
+			if !isInBacklog.Load() || !client.loads.isPopular() || client.health.getTimeSinceSuccess(nodes[startedCount-1]) >= stallCheckInterval {
+				client.probeNode(nodes[startedCount-1])
+			}
 			shouldStart = shouldStart || client.health.isSuspect(nodes[startedCount-1], pingTimeout)
 			tickCount++
 			isSlow := !isCongested && time.Duration(tickCount)*probeInterval >= client.health.getHedgeDelay()
@@ -219,6 +227,16 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (exte
 		err = extentrpc.ErrIncompleteSearch
 	}
 	return extentrpc.Response{}, err
+}
+
+// selectMove returns the node to which a popular read should move after wait in the backlog of node, or 0.
+func (client *Client) selectMove(call failoverCall, node uint32, wait time.Duration) uint32 {
+	if call.mayMove && wait >= minOverdueAge {
+		if loads := client.takeLoadSnapshot(); loads.isOverdue(node, wait, call.moveCount) {
+			return loads.selectFastNode()
+		}
+	}
+	return 0
 }
 
 // checkOverdueRead refuses an old call once the connections to all nodes have failed. It counts the time

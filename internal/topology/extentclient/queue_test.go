@@ -164,10 +164,23 @@ func replayReads(t *testing.T, client *Client, readCount int) {
 // readInTurn makes readCount single reads, one at a time.
 func readInTurn(t *testing.T, client *Client, readCount int) {
 	for index := range readCount {
-		if err := client.ReadBlocks(t.Context(), newModelRead(index).Extent, block.Range{End: 1}, pb.Class_CLASS_DEMAND, func(block.Run) {}); err != nil {
-			t.Error(err)
-		}
+		readSingle(t, client, index)
 	}
+}
+
+func readSingle(t *testing.T, client *Client, index int) {
+	if err := client.ReadBlocks(t.Context(), newModelRead(index).Extent, block.Range{End: 1}, pb.Class_CLASS_DEMAND, func(block.Run) {}); err != nil {
+		t.Error(err)
+	}
+}
+
+// readAtOnce makes readCount concurrent single reads, as read-ahead does.
+func readAtOnce(t *testing.T, client *Client, readCount int) {
+	var reads sync.WaitGroup
+	for index := range readCount {
+		reads.Go(func() { readSingle(t, client, index) })
+	}
+	reads.Wait()
 }
 
 // runClients returns the time until the last one has finished.
@@ -211,6 +224,18 @@ func TestPopularSingleReadsLeaveASlowNode(t *testing.T) {
 		slowNodeShare := time.Duration(clientCount*readCount*modelReadLength/modelNodeCount/site.links[4].bytesPerSecond) * time.Second
 		if duration := site.runClients(t, clientCount, readCount, readInTurn); duration > slowNodeShare/4 {
 			t.Errorf("the reads took %v, expected at most a quarter of the %v that the slow node needs for its share", duration, slowNodeShare)
+		}
+	})
+}
+
+func TestSingleReadsLeaveTheBacklogOfASlowNode(t *testing.T) {
+	const clientCount, readCount, bytesPerSecond = 100, 40, 2_000_000
+	synctest.Test(t, func(t *testing.T) {
+		site := newModelSite(bytesPerSecond)
+		site.links[4].bytesPerSecond /= 10
+		limit := clientCount * readCount * modelReadLength * time.Second / (9 * bytesPerSecond)
+		if duration := site.runClients(t, clientCount, readCount, readAtOnce); duration > 3*limit {
+			t.Errorf("the reads took %v, expected at most 3 times %v", duration, limit)
 		}
 	})
 }

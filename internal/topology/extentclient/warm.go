@@ -38,7 +38,7 @@ func (client *Client) sendWarm(ctx context.Context, warm *pb.ExtentRead) (*pb.Ex
 	if warm.Extent.Site == client.config.Site {
 		return nil, nil
 	}
-	received, err := client.callCacheNode(ctx, &pb.ExtentRequest{Kind: &pb.ExtentRequest_Warm{Warm: warm}}, warm, 0)
+	received, err := client.callCacheNode(ctx, client.newCacheCall(&pb.ExtentRequest{Kind: &pb.ExtentRequest_Warm{Warm: warm}}, warm))
 	if err != nil {
 		return nil, fmt.Errorf("warm extent %v of site %d: %w", block.GetID(extentrpc.GetStoredExtent(warm)), warm.Extent.Site, err)
 	}

@@ -86,6 +86,7 @@ func DecodeResponse(request *pb.ExtentRequest, buffer []byte) (Response, error) 
 		if kind.Read.AcceptsRedirect && received.RedirectNode != 0 {
 			return received, nil
 		}
+		received.RedirectNode = 0
 		return received, received.GetRun(kind.Read.FirstBlock).Verify(kind.Read.Extent, GetBlocks(kind.Read))
 	case *pb.ExtentRequest_ReadStored:
 		return received, received.GetRun(kind.ReadStored.FirstBlock).Verify(kind.ReadStored.Extent, GetBlocks(kind.ReadStored))
