@@ -356,7 +356,7 @@ type Message struct {
 	// may_forward permits one more hop.
 	MayForward bool `protobuf:"varint,8,opt,name=may_forward,json=mayForward,proto3" json:"may_forward,omitempty"`
 	// is_periodic marks a recurring heartbeat and its reply, which each hop may delay briefly to send
-	// several in one packet.
+	// several in one packet. A node also sets it in a reply that passes an earlier one of its shard.
 	IsPeriodic bool `protobuf:"varint,15,opt,name=is_periodic,json=isPeriodic,proto3" json:"is_periodic,omitempty"`
 	// received_at_ns is not sent. A shard sets it to its own clock when this copy arrives.
 	ReceivedAtNs int64 `protobuf:"varint,110,opt,name=received_at_ns,json=receivedAtNs,proto3" json:"received_at_ns,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -92,4 +93,34 @@ func BenchmarkIdleMemory(b *testing.B) {
 		}
 		b.ReportMetric((measureMemory()-before)/(2*connectionCount)/1024, "KiB/end")
 	}
+}
+
+// BenchmarkFarmReads keeps 16 reads of 18 KiB in flight on each of 500 connections, which fills the send gate.
+func BenchmarkFarmReads(b *testing.B) {
+	const connCount, callCount = 500, 16
+	p, data := startPair(b), make([]byte, 18<<10)
+	p.server.HandleCalls(serviceCustom, pki.AllRoles, func(context.Context, *transport.Conn, []byte) (transport.Payload, error) {
+		return transport.NewPayload(data), nil
+	})
+	conns := make([]*transport.Conn, connCount)
+	for index := range conns {
+		conns[index] = p.dialServer()
+		conns[index].SetMinSilenceTimeout(testTimeout)
+	}
+	var remainingCount atomic.Int64
+	var readers sync.WaitGroup
+	remainingCount.Store(int64(b.N))
+	b.SetBytes(int64(len(data)))
+	b.ResetTimer()
+	for index := range connCount * callCount {
+		readers.Go(func() {
+			for remainingCount.Add(-1) >= 0 {
+				response, err := conns[index%connCount].Call(b.Context(), serviceCustom)
+				if transport.PutBuffer(response); err != nil {
+					b.Error(err)
+				}
+			}
+		})
+	}
+	readers.Wait()
 }

@@ -123,6 +123,11 @@ func (call *reservation) Value(key any) any {
 	return call.Context.Value(key)
 }
 
+// WithoutReservation returns the context for a handler that the CallHandler of ctx runs for itself, and that may outlast it.
+func WithoutReservation(ctx context.Context) context.Context {
+	return context.WithValue(ctx, reservationKey{}, nil)
+}
+
 // ReserveResponse waits until the CallHandler of ctx may produce a response of length bytes, and replaces its earlier reservation.
 // With isBackground, all other frames pass that response. It returns at once unless the caller is a mount.
 func ReserveResponse(ctx context.Context, length int, isBackground bool) error {
@@ -209,6 +214,13 @@ func SuspendReservation(ctx context.Context) {
 		call.releaseSlot()
 		call.releaseBytes()
 	}
+}
+
+// IsResponseOverBudget reports whether the handler of ctx has no reservation, and more responses wait for the link than all budgets
+// permit. It should then discard its response, and produce it again after ReserveResponse.
+func IsResponseOverBudget(ctx context.Context) bool {
+	call, isFound := ctx.Value(reservationKey{}).(*reservation)
+	return isFound && call.byteCount.Load() == 0 && call.conn.endpoint.GetBacklogBytes() > int64(budgetClassCount)*classBudgetBytes
 }
 
 func (call *reservation) releaseSlot() {

@@ -147,17 +147,6 @@ func (fetcher *fetcher) fillRun(ctx context.Context, read *pb.ExtentRead, run bl
 	})
 }
 
-// runWithBudget admits requests in FIFO order. A request that waits here has no fetch yet, so a
-// demand read of the same blocks starts its own.
-func (fetcher *fetcher) runWithBudget(ctx context.Context, extent *pb.Extent, blocks block.Range, class pb.Class, operation func() error) error {
-	weight := max(blocks.GetLength(extent.Length), minBudgetWeight)
-	if err := fetcher.budgets[class].Acquire(ctx, weight); err != nil {
-		return err
-	}
-	defer fetcher.budgets[class].Release(weight)
-	return operation()
-}
-
 // planPieces divides blocks into cached ranges and ranges of fetches, which it joins or starts. The
 // caller must pass the result to visitPieces.
 func (fetcher *fetcher) planPieces(read *pb.ExtentRead, blocks block.Range, purpose cache.Purpose, useCache bool) []piece {

@@ -91,9 +91,9 @@ func (service *Service) handleMountRequest(ctx context.Context, request *pb.Exte
 		return extentrpc.Response{}, service.handlePut(kind.Put, request)
 	case *pb.ExtentRequest_Read:
 		service.countDemand(kind.Read.GetClass())
-		return service.handleRead(ctx, kind.Read)
+		return respondWithinBudget(ctx, func() (extentrpc.Response, error) { return service.handleRead(ctx, kind.Read) })
 	case *pb.ExtentRequest_ReadBatch:
-		return service.handleReadBatch(ctx, kind.ReadBatch)
+		return respondWithinBudget(ctx, func() (extentrpc.Response, error) { return service.handleReadBatch(ctx, kind.ReadBatch) })
 	case *pb.ExtentRequest_Warm:
 		result, err := service.handleWarm(ctx, kind.Warm)
 		return extentrpc.Response{ExtentResponse: &pb.ExtentResponse{
@@ -130,7 +130,11 @@ func (service *Service) respondToRead(ctx context.Context, read *pb.ExtentRead, 
 		return service.readRedirected(ctx, read)
 	}
 	var wanBytes atomic.Int64
-	result, err := respondWithBlocks(read, func(run block.Run) error { return service.readAnyCopy(ctx, read, run, &wanBytes) })
+	var result extentrpc.Response
+	err := service.fetcher.runWithLateBudget(ctx, read, func(ctx context.Context) (err error) {
+		result, err = respondWithBlocks(read, func(run block.Run) error { return service.readAnyCopy(ctx, read, run, &wanBytes) })
+		return err
+	})
 	if err == nil {
 		result.WanBytes = wanBytes.Load()
 	}
@@ -363,7 +367,7 @@ func (lan loopbackLAN) CallNode(ctx context.Context, node uint32, lane transport
 	}
 	encoded := joinPayload(transport.NewPayload(request...))
 	defer transport.PutBuffer(encoded)
-	return joinPayload(lan.service.serveRequest(ctx, encoded, lan.service.handleNodeRequest)), nil
+	return joinPayload(lan.service.serveRequest(transport.WithoutReservation(ctx), encoded, lan.service.handleNodeRequest)), nil
 }
 
 // joinPayload releases payload and returns its bytes in a pooled buffer.
