@@ -45,6 +45,8 @@ const (
 	maxHeartbeatWait = 100 * time.Millisecond
 	// yieldInterval is how long Raft's heartbeats wait for each busy shard. Go preempts only after 10 ms.
 	yieldInterval = 500 * time.Microsecond
+	// One in networkYieldDivisor of the yields waits for the network, which costs an idle node a wake-up.
+	networkYieldDivisor = 4
 	// minBulkLength is the number of fragments from which a message has priorityBulk.
 	minBulkLength = 32
 	// A round takes one bulk message, and one more for each bulkShareDivisor of the messages before it.
@@ -104,6 +106,7 @@ type mailbox struct {
 	timeSlice time.Duration
 	// hasPrefetched states that it has dispatched a message for which no application waits since lastYield.
 	hasPrefetched bool
+	yieldCount    int
 	// serveHeartbeats, unless it is nil, interrupts a round maxHeartbeatWait after heartbeatsServedAt. It calls runHeartbeats.
 	serveHeartbeats    func()
 	heartbeatsServedAt time.Time
@@ -134,12 +137,12 @@ func (box *mailbox) addMessage(message *pb.Message, byteCount int) admission {
 	return result
 }
 
-// yieldProcessor lets other goroutines run once per yieldInterval. After a prefetch, those include the readers of all sockets.
+// yieldProcessor lets other goroutines run once per yieldInterval. After a prefetch, those always include the readers of all sockets.
 func (box *mailbox) yieldProcessor() {
 	if time.Since(box.lastYield) < yieldInterval {
 		return
 	}
-	if box.hasPrefetched {
+	if box.yieldCount++; box.hasPrefetched || box.yieldCount%networkYieldDivisor == 0 {
 		netyield.YieldToNetwork()
 	} else {
 		runtime.Gosched()
