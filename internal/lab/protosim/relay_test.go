@@ -95,6 +95,20 @@ func TestRelaysServeMostReadsOfAHotDirectory(t *testing.T) {
 	}
 }
 
+func TestOneLoadOfEachMountStartsNoRelay(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		hot := sim.startHotDirectory(2, 2*hotReaderCount)
+		for _, reader := range hot.readers {
+			reader.startTask(func() { reader.loadFragments(hot.files...) })
+		}
+		hot.waitForIdleMounts()
+		last := hot.readers[len(hot.readers)-1]
+		if last.runTask(func() { last.readFragment(hot.id, query{}) }); len(hot.listRelays()) > 0 {
+			sim.reportViolation("%d relays were started, expected none", len(hot.listRelays()))
+		}
+	})
+}
+
 func TestFewReadersUseNoRelay(t *testing.T) {
 	runScenario(t, func(sim *simulation) {
 		hot := sim.startHotDirectory(1, relay.DefaultPolicy.HolderCount-2)

@@ -56,13 +56,15 @@ type Table struct {
 	summarized   map[Holder]bool
 	unsummarized map[*Session]struct{}
 	// holders lists, by fragment, the sessions that have a lease or an unacknowledged recall.
-	holders    map[uint64]map[*Session]struct{}
-	parts      partIndex
-	withUnsent []*Session
-	lastNumber uint64
-	lastSerial uint64
-	leaseCount int
-	maxLeases  int
+	holders map[uint64]map[*Session]struct{}
+	// latestRecalls caches, by fragment, the session whose unacknowledged recall has the latest deadline.
+	latestRecalls map[uint64]*Session
+	parts         partIndex
+	withUnsent    []*Session
+	lastNumber    uint64
+	lastSerial    uint64
+	leaseCount    int
+	maxLeases     int
 }
 
 // GetFirstSession returns a session number above those of all earlier terms and below those of term.
@@ -73,7 +75,7 @@ func NewTable(term uint64, maxLeases int) *Table {
 	return &Table{
 		sessions: map[Holder]*Session{}, holders: map[uint64]map[*Session]struct{}{},
 		lastNumber: GetFirstSession(term), maxLeases: maxLeases, renewer: newRenewer(),
-		summarized: map[Holder]bool{}, unsummarized: map[*Session]struct{}{},
+		summarized: map[Holder]bool{}, unsummarized: map[*Session]struct{}{}, latestRecalls: map[uint64]*Session{},
 	}
 }
 
@@ -96,7 +98,7 @@ func (table *Table) OpenSession(holder Holder, now clock.Instant) *Session {
 	session := table.sessions[holder]
 	if session == nil {
 		table.lastNumber++
-		session = &Session{Holder: holder, leases: map[uint64]grantedLease{}, recalls: map[uint64]pendingRecall{}, summaryDelay: minSummaryDelay}
+		session = &Session{Holder: holder, leases: map[uint64]grantedLease{}, summaryDelay: minSummaryDelay}
 		session.Number = table.lastNumber
 		session.state.Store(int64(now) &^ blockedBit)
 		session.lastRequest.Store(int64(now))
@@ -145,6 +147,9 @@ func (table *Table) ListExpired(now clock.Instant) []*Session {
 func compareSessions(a, b *Session) int { return cmp.Compare(a.Number, b.Number) }
 
 func (table *Table) unlinkHolder(id uint64, session *Session) {
+	if table.latestRecalls[id] == session {
+		delete(table.latestRecalls, id)
+	}
 	_, isLeased := session.leases[id]
 	if _, isRecalled := session.recalls[id]; isLeased || isRecalled {
 		return
@@ -158,6 +163,14 @@ func (table *Table) unlinkHolder(id uint64, session *Session) {
 // HasRecalls reports whether the session has unacknowledged recalls.
 func (session *Session) HasRecalls() bool { return len(session.recalls) > 0 }
 
+// CountLeases returns the number of the session's leases, or 0 if session is nil.
+func (session *Session) CountLeases() int {
+	if session == nil {
+		return 0
+	}
+	return len(session.leases)
+}
+
 // IsRecalled reports whether the session has an unacknowledged recall of id.
 func (session *Session) IsRecalled(id uint64) bool { return session.recalls[id].serial != 0 }
 
@@ -168,6 +181,9 @@ func (session *Session) GetSerial(id uint64) uint64 { return session.leases[id].
 func (session *Session) Renew(receivedAt clock.Instant, sentAtNs int64, expiries []*pb.Expiry) *pb.Renewal {
 	session.extendExpiry(receivedAt, true)
 	renewal := &pb.Renewal{SentAtNs: sentAtNs, Expiries: expiries}
+	if !session.HasRecalls() {
+		return renewal
+	}
 	for _, id := range slices.Sorted(maps.Keys(session.recalls)) {
 		renewal.Recalls = append(renewal.Recalls, &pb.LeaseSerial{Fragment: id, Serial: session.recalls[id].serial})
 	}

@@ -9,6 +9,10 @@ import (
 )
 
 func (table *Table) recallLease(session *Session, id uint64) {
+	if session.recalls == nil {
+		session.recalls = map[uint64]pendingRecall{}
+	}
+	delete(table.latestRecalls, id)
 	table.lastSerial++
 	session.recalls[id] = pendingRecall{grantedLease{table.lastSerial, session.leases[id].ownerSite}, session.blockRenewals()}
 	delete(session.leases, id)
@@ -75,11 +79,16 @@ func (table *Table) Drop(session *Session, id uint64) {
 }
 
 // GetRecallDeadline returns the instant at which all recalls of id are effective without further
-// acknowledgements. It is 0 if there are none.
+// acknowledgements. It is 0 if there are none. A waiter asks after each acknowledgement, which rarely changes the result.
 func (table *Table) GetRecallDeadline(id uint64) clock.Instant {
+	if latest := table.latestRecalls[id]; latest != nil {
+		return latest.recalls[id].deadline
+	}
 	var deadline clock.Instant
 	for session := range table.holders[id] {
-		deadline = max(deadline, session.recalls[id].deadline)
+		if recall := session.recalls[id]; recall.deadline > deadline {
+			deadline, table.latestRecalls[id] = recall.deadline, session
+		}
 	}
 	return deadline
 }

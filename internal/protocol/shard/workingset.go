@@ -117,7 +117,11 @@ func (proxy *siteCache) serveRemoteWorkingSet(request *pb.Message) *pb.Reply {
 	if len(asked.GetContent()) > 0 && !proxy.admitSetStore(request) {
 		return new(pb.Reply)
 	}
+	isContended := proxy.workingSetLocks.IsLocked(key)
 	defer proxy.workingSetLocks.Lock(proxy.scheduler, key)()
+	if isContended {
+		proxy.scheduler.Yield() // Each waiter wakes the next, and all mounts of a farm may be waiting.
+	}
 	return proxy.relayWorkingSet(key, request)
 }
 

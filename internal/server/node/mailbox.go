@@ -22,6 +22,8 @@ const (
 	priorityRenewal
 	priorityControl
 	priorityRead
+	// priorityLoad has the short loads for which no application waits. A launch gives each shard thousands.
+	priorityLoad
 	// priorityBulk has the requests and replies between shards that each cover hundreds of files.
 	priorityBulk
 	// priorityPrefetch has the messages of unlikely guesses, and the loads of guessed directories with their files. It waits for the node's throttle.
@@ -62,6 +64,9 @@ func getPriority(message *pb.Message) priority {
 	}
 	if isBulk(message) {
 		return priorityBulk
+	}
+	if message.Class == pb.Class_CLASS_PREFETCH && message.GetLoad() != nil {
+		return priorityLoad
 	}
 	switch body := message.Body.(type) {
 	case *pb.Message_Heartbeat, *pb.Message_RecallAck:

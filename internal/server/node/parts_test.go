@@ -94,6 +94,17 @@ func TestStoredSiteMapIsVerified(t *testing.T) {
 	}
 }
 
+func TestReadPassesTheLoadsOfALaunch(t *testing.T) {
+	box := newMailbox()
+	for index := range uint64(1000) {
+		box.addMessage(&pb.Message{RequestId: index + 1, Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Load{Load: new(pb.Load)}}, 1)
+	}
+	box.addMessage(&pb.Message{Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Read{Read: new(pb.Read)}}, 1)
+	if batch, _ := takeRound(box, nil, isNeverPaused); len(batch) < 2 || batch[0].GetRead() == nil {
+		t.Fatalf("the first of %d messages of the round is %v, expected the read and then loads", len(batch), batch[0])
+	}
+}
+
 func TestFullMailboxDropsOnlyTheFloodedPriority(t *testing.T) {
 	box := newMailbox()
 	for index := range uint64(maxQueuedMessages + 1) {
