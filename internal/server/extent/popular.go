@@ -160,7 +160,11 @@ func (service *Service) copyExcerpt(ctx context.Context, read *pb.ExtentRead) (e
 		return response, nil
 	}
 	transport.SuspendReservation(ctx)
-	return service.client.CopyBlocks(ctx, read)
+	// A failover can call this node, whose handler would otherwise take over the reservation in ctx, and might outlast its release.
+	copyContext, cancel := context.WithCancel(service.ctx)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	return service.client.CopyBlocks(copyContext, read)
 }
 
 // fetchPopular brings the blocks of read into memory, once for all concurrent calls.

@@ -12,6 +12,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/server/gateway"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
@@ -180,5 +181,30 @@ func TestInvalidBatchIsRefused(t *testing.T) {
 	for _, reads := range [][]testRead{nil, {{read: &pb.ExtentRead{}}}, slices.Repeat(small, extentrpc.MaxBatchReadCount+1), slices.Repeat(large, 3)} {
 		_, err := site.callBatch(1, true, reads...)
 		requireError(t, err, extentrpc.ErrInvalid)
+	}
+}
+
+type requestValueKey struct{}
+
+// valueCheckingLAN fails each call whose context has a requestValueKey.
+type valueCheckingLAN struct{ extentclient.LAN }
+
+func (lan valueCheckingLAN) CallNode(ctx context.Context, node uint32, lane transport.Lane, request ...[]byte) ([]byte, error) {
+	if ctx.Value(requestValueKey{}) != nil {
+		return extentrpc.EncodeMessage(extentrpc.EncodeError(extentrpc.ErrInvalid))[0], nil
+	}
+	return lan.LAN.CallNode(ctx, node, lane, request...)
+}
+
+// The transport keeps the reservation of a response in the context of its request.
+func TestCopyDoesNotInheritTheContextValuesOfItsRequest(t *testing.T) {
+	t.Parallel()
+	site := startCluster(t, 1, func(config *ServiceConfig) { config.LAN = valueCheckingLAN{config.LAN} }).sites[1]
+	reads, _ := listTestReads(site.putExtents(2, 70_000))
+	for _, next := range reads {
+		next.read.IsRedirected = true
+		response, err := site.getService(4).handleRead(context.WithValue(t.Context(), requestValueKey{}, true), next.read)
+		requireError(t, err, nil)
+		requireEqual(t, "has the bytes", bytes.Equal(response.Data, next.data), true)
 	}
 }
