@@ -10,8 +10,12 @@ import (
 // A program that stats the files of a listing walks through their directory for each. While that directory changes, each
 // walk would take three requests. So a mount leases the path of the directory that it has listed last, as a peer shard does.
 
-// pathRefreshInterval separates the walks that ask the shard although a path lease answers them. They bring the whole lease back.
-const pathRefreshInterval = 500 * time.Millisecond
+const (
+	// pathRefreshInterval separates the walks that ask the shard although a path lease answers them. They bring the whole lease back.
+	pathRefreshInterval = 500 * time.Millisecond
+	// Any other read of the directory does that too, so a refresh also needs minRefreshWalkCount walks without one. A save has 12.
+	minRefreshWalkCount = 32
+)
 
 // peekPath answers a walk without a name from a path lease. The view has no expiry, because no recall names the directory.
 func (shard *shard) peekPath(directory uint64, query Query) (view View, isCached bool) {
@@ -22,7 +26,8 @@ func (shard *shard) peekPath(directory uint64, query Query) (view View, isCached
 	shard.mutex.Lock()
 	view.Inode, view.OwnerSite = shard.cache.GetPath(directory, now)
 	// During the session's own mutations, the whole lease answers after a wait.
-	isCached = view.Inode != nil && !shard.isKeptLocked(directory, now) && !shard.cache.TakeRefresh(directory, now, pathRefreshInterval)
+	isCached = view.Inode != nil && !shard.isKeptLocked(directory, now) &&
+		(shard.cache.CountWalk(directory) < minRefreshWalkCount || !shard.cache.TakeRefresh(directory, now, pathRefreshInterval))
 	shard.mutex.Unlock()
 	if !isCached {
 		return View{}, false

@@ -243,6 +243,7 @@ func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, curren
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if current.grant = FindGrant(reply, id); current.grant != nil {
+		shard.cache.ResetWalkCount(id)
 		if current.grant.OwnerSite != shard.session.address.Site {
 			shard.fetches.Unleased.RecordGrant(current.grant, shard.env.Now())
 		} else {

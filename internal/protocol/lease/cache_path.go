@@ -13,6 +13,8 @@ import (
 type pathState struct {
 	inode       *pb.Inode
 	nextRefresh clock.Instant
+	// walkCount is that of CountWalk.
+	walkCount int
 }
 
 // storeParts stores the leases of grant on the path and on a missing name.
@@ -99,6 +101,23 @@ func (cache *Cache) TakeRefresh(directory uint64, now clock.Instant, interval ti
 	}
 	path.nextRefresh = now.Add(interval)
 	return true
+}
+
+// CountWalk returns the number of its calls since ResetWalkCount, for a directory that GetPath finds.
+func (cache *Cache) CountWalk(directory uint64) int {
+	path := cache.objects[fragment.GetPathKey(directory)].path
+	path.walkCount++
+	return path.walkCount
+}
+
+// ResetWalkCount has no effect on a fragment without a path lease.
+func (cache *Cache) ResetWalkCount(id uint64) {
+	if !fragment.HasParts(id) {
+		return
+	}
+	if cached := cache.objects[fragment.GetPathKey(id)]; cached != nil && cached.path != nil {
+		cached.path.walkCount = 0
+	}
 }
 
 // ReleaseLeases discards the leases on keys, and returns the value for Mutation.released.
