@@ -29,7 +29,7 @@ func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name st
 		if err := volume.session.Settle(ctx, child); err != nil && (!fragment.IsDirectory(child) || GetErrno(err) != syscall.EHOSTUNREACH) {
 			return Entry{}, err
 		}
-		view, attributes, err := volume.readAttributes(ctx, child, session.Query{
+		view, attributes, err := volume.readChild(ctx, found, session.Query{
 			IsWalk: isWalk && fragment.IsDirectory(child), IsLocalOnly: found.IsPathOnly,
 		})
 		if found.IsPathOnly && (err != nil || !volume.hasLink(ctx, view, Name{directory, name})) {
