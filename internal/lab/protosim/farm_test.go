@@ -168,3 +168,58 @@ func TestFaultAtEachStepOfAFarmsPull(t *testing.T) {
 		}
 	})
 }
+
+// startFarmDirectory returns a directory in which each of the machines has just written a frame.
+func (sim *simulation) startFarmDirectory() (directory uint64, machines []*mount) {
+	sim.startCluster(topology{siteCount: 1, shardCount: 1})
+	directory, _ = sim.startMount(1, largeCacheBytes).createPopulated("renders")
+	for index := range 12 {
+		machine := sim.startMount(1, largeCacheBytes)
+		machine.runTask(func() { machine.writeFrame(directory, fmt.Sprint("first", index)) })
+		machines = append(machines, machine)
+	}
+	return directory, machines
+}
+
+func TestMachineThatVanishesBetweenTwoBurstsOfFramesDelaysNoOther(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		directory, machines := sim.startFarmDirectory()
+		sim.runFor(2 * time.Second)
+		vanishing, survivor := machines[0], machines[1]
+		vanishing.runTask(func() {
+			vanishing.readFragment(directory, query{name: "second0", isWalk: true})
+			vanishing.readFragment(directory, query{list: true})
+		})
+		vanishing.isPaused = true
+		survivor.checkDuration("a frame", time.Second, func() { survivor.writeFrame(directory, "second1") })
+	})
+}
+
+func TestWalksBringTheLeaseOfAFarmsDirectoryBackAfterItsJob(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		directory, machines := sim.startFarmDirectory()
+		walker := machines[len(machines)-1]
+		walkDirectory := func(walkCount int) (missCount uint64) {
+			_, initialCount := walker.session.GetCacheCounts()
+			walker.runTask(func() {
+				for range walkCount {
+					walker.readFragment(directory, query{isWalk: true})
+				}
+			})
+			_, missCount = walker.session.GetCacheCounts()
+			return missCount - initialCount
+		}
+		for frame := range 4 {
+			walker.runTask(func() { walker.writeFrame(directory, fmt.Sprint("later", frame)) })
+			sim.runFor(time.Second)
+			if missCount := walkDirectory(12); missCount > 0 {
+				sim.reportViolation("%d permission checks of a frame took a request, expected none", missCount)
+			}
+		}
+		sim.runFor(5 * time.Second)
+		walkDirectory(100)
+		if _, isCached := walker.readCached(directory, query{list: true}); !isCached {
+			sim.reportViolation("the mount has no lease on the directory after the job and 100 walks")
+		}
+	})
+}

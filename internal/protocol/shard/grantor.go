@@ -132,13 +132,16 @@ func (grantor *grantor) receiveRecallAck(holder lease.Holder, ack *pb.RecallAck)
 	}
 }
 
-// isGrantable reports whether mount, or its site, may get a lease on inode now.
-func (grantor *grantor) isGrantable(inode *pb.Inode, mount uint64) bool {
+// isGrantable reports whether holder, which is mount or its site, may get a lease on inode now.
+func (grantor *grantor) isGrantable(inode *pb.Inode, holder lease.Holder, mount uint64) bool {
 	if grantor.isFrozen(inode.Id) {
 		return false
 	}
 	if inode.Writer != nil {
 		return inode.Writer.Mount == mount
+	}
+	if isMount(holder) && grantor.sharing.hasManyWriters(inode.Id) {
+		return false
 	}
 	if grantor.writers.pauses.findPause(inode) != nil {
 		return true
@@ -274,7 +277,7 @@ func (grantor *grantor) endPinLeases(directories ...uint64) (thaw func()) {
 
 // leaseGrant makes grant a lease of session if that is possible now.
 func (grantor *grantor) leaseGrant(grant *pb.Grant, session *lease.Session, mount uint64) {
-	if grant.Serial = 0; session != nil && grantor.isGrantable(grant.Inode, mount) {
+	if grant.Serial = 0; session != nil && grantor.isGrantable(grant.Inode, session.Holder, mount) {
 		grant.Serial = grantor.table.Grant(session, grant.Inode.Id, grant.OwnerSite)
 	}
 }

@@ -102,6 +102,9 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 	if failure != nil {
 		return failure
 	}
+	if result.Code == pb.Code_CODE_OK {
+		server.sharing.recordChange(request.Fragment, mutation.Mount)
+	}
 	if record := server.config.RecordMutation; record != nil && result.Code == pb.Code_CODE_OK && fragment.IsAudited(mutation) {
 		record(mutation)
 	}

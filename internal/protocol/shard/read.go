@@ -104,7 +104,7 @@ func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
 // mayLease reports whether the reply to request may have a lease on inode.
 func (server *readServer) mayLease(request *pb.Message, inode *pb.Inode, intents []*pb.Intent) bool {
 	return inode.OmittedSliceCount == 0 && state.FindLeaseConflict(intents) == nil &&
-		!server.grantor.isEarlyRefresh(request) && !server.crossesKeptLease(request) && server.grantor.isGrantable(inode, getReader(request))
+		!server.grantor.isEarlyRefresh(request) && !server.crossesKeptLease(request) && server.grantor.isGrantable(inode, getHolder(request.From), getReader(request))
 }
 
 // crossesKeptLease reports whether request is a peer's lookup that has crossed the reply to a mutation of another of its mounts.
