@@ -75,6 +75,7 @@ func (volume *Volume) finishAddition(name Name, child uint64) Entry {
 	if view, isCached := volume.session.Peek(name.Directory, session.Query{Name: name.Name}); isCached && view.Entry.GetChild() == child {
 		return Entry{Expiry: view.Expiry}
 	}
+	volume.entryGuesses.recordEntry(name, child)
 	return Entry{}
 }
 

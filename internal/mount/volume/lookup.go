@@ -39,6 +39,9 @@ func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name st
 			goneChild = child // It was removed or replaced after its entry was read.
 			continue
 		}
+		if err == nil && found.Expiry == 0 && !found.IsPathOnly {
+			volume.entryGuesses.recordEntry(Name{directory, name}, child)
+		}
 		if err == nil {
 			volume.observeLookup(ctx, directory, name, found, view)
 			volume.refreshListedFiles(view)
@@ -59,7 +62,7 @@ func (volume *Volume) findEntry(ctx context.Context, directory uint64, query ses
 			return session.View{}, err
 		}
 	}
-	if entry := volume.findListedEntry(name); entry != nil && query.IsWalk && !query.Uncached {
+	if entry := volume.findProvenEntry(name); entry != nil && query.IsWalk && !query.Uncached {
 		return session.View{Entry: entry, IsPathOnly: true}, nil
 	}
 	return volume.readView(ctx, directory, query)

@@ -119,6 +119,7 @@ type Volume struct {
 	releases      sync.Map
 	trees         treeCache
 	recentListing atomic.Pointer[recentListing]
+	entryGuesses  entryGuesses
 	// drafts has the ID of each draft that a call is working on.
 	drafts sync.Map
 	// contendedFiles has those whose owner has advised a WriteThrough for the next write.
