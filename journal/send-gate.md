@@ -123,6 +123,7 @@ The measurements are those of the last run on separate machines, whose loads wou
 
 - **All mounts wait for the slowest node, for about 30 s of 90.** It lost 25 to 45% of its CPU time to its host, and had a backlog of 6.5 GB when the other nine were idle. An excerpt is never redirected, and the redirection of other
   reads spreads them evenly. Redirecting above a fixed backlog would not help, because all nodes have one at first. A node needs its peers' backlogs, and must redirect only reads that are shared: any other would cross its link anyway, and past the gate.
+  [Mounts now select the node](batched-reads.md).
 - **For the first 30 s the nodes are short of CPU**, with 600 Loads pending per mount and 2 million leases after 5 s. In that time 48 calls were refused for the other site's silence, and one for that of a leader.
 - **The gate keeps a queue of 30 ms, which is above the health detector's 25 ms.** A node whose link stays full for 10 s beside idle peers is degraded, as before. That cost the loads about 10 s. Exempting it would also exempt a busy slow node.
 - **Short replies wait behind the mount's own prefetches**, because a connection's messages keep their order. With 24 mounts and links of 200 Mbit/s, a refusal arrived up to 8.8 s after its call in 3 of 6 cuts (bug 607), and a rename took up to
