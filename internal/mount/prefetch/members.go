@@ -3,6 +3,7 @@ package prefetch
 import (
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -17,7 +18,55 @@ const (
 	lanMemberRoundBytes = 16 << 20
 	// The pages between them count with 1/pageCostDivisor, so that a set of large files gets its members shortly before those.
 	pageCostDivisor = 32
+	// A busy site's Load can lack a member whose lease it is about to get. Such members are requested again up to maxRetryCount
+	// times, after a delay that doubles from minRetryDelay.
+	maxRetryCount = 4
+	minRetryDelay = 100 * time.Millisecond
 )
+
+// memberReloads has the indices of the accesses whose members a replay requests again.
+type memberReloads struct {
+	// queued are due. failed become so at retryAt.
+	queued, failed []int
+	retryAt        clock.Instant
+	retryCount     int
+}
+
+func (reloads *memberReloads) addFailure(index int, now clock.Instant) {
+	if len(reloads.failed) == 0 {
+		reloads.retryAt = now.Add(minRetryDelay << reloads.retryCount)
+	}
+	if reloads.retryCount < maxRetryCount {
+		reloads.failed = append(reloads.failed, index)
+	}
+}
+
+func (running *replay) queueAllReloads() {
+	for index, access := range running.set.Accesses[:running.memberCursor] {
+		if access.IsMember() {
+			running.reloads.queued = append(running.reloads.queued, index)
+		}
+	}
+}
+
+// reloadMembers requests those of the due members that the mount lacks and that are not in flight.
+func (plan *planner) reloadMembers(running *replay) {
+	reloads := &running.reloads
+	if len(reloads.failed) > 0 && plan.now >= reloads.retryAt {
+		reloads.queued, reloads.failed, reloads.retryCount = append(reloads.queued, reloads.failed...), nil, reloads.retryCount+1
+	}
+	for ; len(reloads.queued) > 0 && plan.inFlightCount < maxRequestCount; reloads.queued = reloads.queued[1:] {
+		if index := reloads.queued[0]; running.accessed[index].isLoaded {
+			running.accessed[index].isLoaded, running.finishedAt[index] = false, 0
+			plan.loadMember(running, index)
+		}
+	}
+}
+
+// isRemoved reports whether the mount has the listing of the file's directory, and that lacks its name.
+func (plan *planner) isRemoved(member *replayedMember) bool {
+	return member.Name != "" && plan.view.GetCachedChild(member.Parent, member.Name) == 0 && plan.view.GetCached(member.Parent).HasData
+}
 
 // admitMembers requests the member at the cursor, and those that share its round.
 func (plan *planner) admitMembers(running *replay) {
@@ -74,8 +123,10 @@ func (plan *planner) loadMember(running *replay, index int) {
 		if running.loadCount--; plan.memberLoads[id] == load {
 			delete(plan.memberLoads, id)
 		}
-		refreshMember()
-		finishLoad()
+		isComplete := refreshMember()
+		if finishLoad(); !isComplete && member.isLoaded && running.follower == nil && !plan.isRemoved(member) {
+			running.reloads.addFailure(index, plan.now)
+		}
 	}
 	if load != nil && !load.isFinished && load.load.MaxContent >= options.maxContent {
 		load.callbacks = append(load.callbacks, callback)

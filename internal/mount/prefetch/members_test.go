@@ -53,19 +53,11 @@ func TestReplayRequestsItsMembersInTwoRounds(t *testing.T) {
 	}
 }
 
-func TestLostMemberRepeatsOnlyThePagesThatWereNotRequested(t *testing.T) {
+func TestLostMemberRepeatsNoPages(t *testing.T) {
 	t.Parallel()
 	const fileCount = 8
 	sim := newModel(newFileSystem())
 	files := sim.startWholeFileReplay(fileCount)
-	sim.plan.replays[0].members[files[0].Id].Slices = nil
-	for _, next := range sim.plan.planRequests(sim.now) {
-		if next.load != nil && next.load.Fragments[0] == files[0].Id {
-			sim.plan.finishRequest(next) // It has failed.
-		} else {
-			sim.startRequest(next)
-		}
-	}
 	sim.runFor(3 * roundTrip)
 	clear(sim.hasData)
 	sim.plan.observeAccess(&Access{Kind: KindLookup, Inode: files[1], Site: ownerSite, MissedSite: ownerSite, MissedAt: sim.now.Add(-tick), time: sim.now})
@@ -73,5 +65,32 @@ func TestLostMemberRepeatsOnlyThePagesThatWereNotRequested(t *testing.T) {
 	sim.runFor(3 * roundTrip)
 	if byteCount := sim.plan.counters.Replayed.RangeBytes.Load(); byteCount != fileCount<<20 || len(sim.hasData) != fileCount {
 		t.Errorf("%d bytes of pages were requested and %d members are cached, expected %d MiB and as many members", byteCount, len(sim.hasData), fileCount)
+	}
+}
+
+func TestPagesOfAMemberWhoseLoadsFailAreRequestedOnceItIsFound(t *testing.T) {
+	t.Parallel()
+	for _, failureCount := range []int{1, maxRetryCount, maxRetryCount + 1} {
+		sim := newModel(newFileSystem())
+		file := sim.startWholeFileReplay(1)[0]
+		sim.plan.replays[0].members[file.Id].Slices = nil
+		loadCount := 0
+		for now := sim.now; now.Sub(sim.now) < replayPause-roundTrip; now = now.Add(tick) {
+			for _, next := range sim.plan.planRequests(now) {
+				if next.load != nil {
+					if loadCount++; loadCount > failureCount {
+						sim.hasData[file.Id] = true
+					}
+				}
+				sim.plan.finishRequest(next)
+			}
+		}
+		if failureCount > maxRetryCount { // A listing has brought it, so the lookup is no miss.
+			sim.plan.observeAccess(&Access{Kind: KindLookup, Inode: file, Site: ownerSite, time: sim.plan.now})
+			sim.plan.planRequests(sim.plan.now)
+		}
+		if byteCount := sim.plan.counters.Replayed.RangeBytes.Load(); byteCount != 1<<20 || loadCount != min(failureCount, maxRetryCount)+1 {
+			t.Errorf("after %d failures, there were %d Loads and requests for %d bytes, expected the file once", failureCount, loadCount, byteCount)
+		}
 	}
 }

@@ -66,6 +66,7 @@ type replay struct {
 	cursor int
 	// The members below memberCursor have been requested.
 	memberCursor int
+	reloads      memberReloads
 	// unusedBytes is the cost of the admitted accesses that have not been used.
 	unusedBytes        int64
 	useCount           int
@@ -78,12 +79,11 @@ type replay struct {
 	// finishedAt has, for each access, when its request ended, or 0.
 	finishedAt []clock.Instant
 	// rewoundAt is the time of the last of rewindCount rewinds.
-	rewoundAt   clock.Instant
-	rewindCount int
+	rewoundAt        clock.Instant
+	rewindCount      int
+	hasRepeatedPages bool
 	// isLocated has, for each access, whether it was requested with the recorded slices before the inode had arrived.
 	isLocated []bool
-	// isRequested has, for each access, whether its pages were requested with the slices of the inode.
-	isRequested []bool
 	// loadCount is the number of members in flight, and rangeCount that of the requests for pages.
 	loadCount, rangeCount int
 	// inFlightAt is the latest round that has had one of those. An overloaded site can delay them, and so all uses, for a minute.
@@ -162,7 +162,7 @@ func (plan *planner) addReplay(key setKey, set *workingset.Set) *replay {
 func (running *replay) addAccesses(maxCount uint64) {
 	for _, access := range running.set.Accesses[len(running.isUsed):min(uint64(len(running.set.Accesses)), maxCount)] {
 		running.isUsed, running.isInMount, running.isLocated = append(running.isUsed, false), append(running.isInMount, false), append(running.isLocated, false)
-		running.finishedAt, running.isRequested = append(running.finishedAt, 0), append(running.isRequested, false)
+		running.finishedAt = append(running.finishedAt, 0)
 		if member := access.Member; access.IsMember() {
 			state := &replayedMember{Member: member, site: fragment.GetHome(member.ID)}
 			running.members[member.ID], running.states[member] = state, state
@@ -199,6 +199,9 @@ func (plan *planner) observeReplays(access *Access) (isPredicted, isRecorded boo
 		}
 		if running.follower != nil && plan.nameReplayer != nil && access.Inode == nil {
 			running.follower.probes.observeFailedLookup(access.Directory, plan.nameReplayer)
+		}
+		if running.follower == nil && member.inode == nil && access.Inode != nil { // The application was faster than the Load, or that has failed.
+			member.inode, member.site = omitXattrs(access.Inode), access.Site
 		}
 		isCovered := plan.markUsed(running, member, access, 0, nil)
 		if access.Kind == KindRead && len(access.Inode.Slices) > 0 {
@@ -274,7 +277,7 @@ func (plan *planner) markUsed(running *replay, member *replayedMember, used *Acc
 	finishedAt := running.finishedAt[index]
 	isLost := isMissed && finishedAt != 0 && finishedAt.Add(minLossDelay) <= used.MissedAt
 	if isLost && (access.IsMember() && plan.getAccount(used.MissedSite).isWAN || used.isWANStall) {
-		plan.rewindCursor(running, !access.IsMember())
+		plan.rewindCursor(running, !access.IsMember() || running.follower != nil)
 	}
 	// References that are never used can exhaust the lead, and the guesses must then take over.
 	return running.follower == nil || index < running.cursor
@@ -282,25 +285,23 @@ func (plan *planner) markUsed(running *replay, member *replayedMember, used *Acc
 
 // rewindCursor admits the set again, after an application has missed what had been requested. A failed request or a
 // new leader loses many members at once, and each would cost a round trip. What is still cached costs no transfer.
-// Pages need no lease, so those that have been requested are repeated only with includesPages.
+// Pages need no lease, so they are repeated only with includesPages.
 func (plan *planner) rewindCursor(running *replay, includesPages bool) {
 	if plan.now.Sub(running.rewoundAt) < minRewindInterval<<running.rewindCount/2 {
 		return
 	}
 	plan.counters.RewindCount.Add(1)
 	running.rewoundAt, running.rewindCount = plan.now, running.rewindCount+1
-	running.cursor, running.memberCursor, running.unusedBytes, running.waiting = 0, 0, 0, nil
-	if includesPages {
-		running.mountBytes = 0
-		clear(running.isInMount)
-		clear(running.isLocated)
-		clear(running.isRequested)
+	running.reloads.queued = nil
+	if !includesPages {
+		running.queueAllReloads()
+		return
 	}
-	for index, isRequested := range running.isRequested {
-		if !isRequested {
-			running.finishedAt[index] = 0
-		}
-	}
+	running.cursor, running.memberCursor, running.unusedBytes, running.mountBytes, running.waiting = 0, 0, 0, 0, nil
+	running.hasRepeatedPages = true
+	clear(running.isInMount)
+	clear(running.isLocated)
+	clear(running.finishedAt)
 	for _, member := range running.states {
 		member.isLoaded = false
 	}
@@ -319,6 +320,7 @@ func (plan *planner) planReplays() {
 			if running.follower != nil {
 				plan.followReferences(running)
 			}
+			plan.reloadMembers(running)
 			plan.admitAccesses(running)
 			plan.replayMissingNames(running)
 			running.sortWaitingPages()
@@ -342,7 +344,7 @@ func (plan *planner) admitAccesses(running *replay) {
 		}
 		if access.IsMember() && running.cursor >= running.memberCursor {
 			plan.admitMembers(running)
-		} else if !access.IsMember() && !running.isRequested[running.cursor] && (!running.isUsed[running.cursor] || running.rewindCount == 0) {
+		} else if !access.IsMember() && (!running.isUsed[running.cursor] || !running.hasRepeatedPages) {
 			running.waiting = append(running.waiting, running.cursor)
 		}
 	}
@@ -378,21 +380,23 @@ func (plan *planner) getMaxWANRate() (maxRate float64) {
 // requestPages reports whether the access at index needs nothing more.
 func (plan *planner) requestPages(running *replay, index int) bool {
 	member := running.accessed[index]
-	switch {
-	case !member.isLoaded && len(member.Slices) > 0 && !running.isLocated[index]:
+	switch isPending := !member.isLoaded && (member.inode == nil || running.follower != nil); {
+	case isPending && len(member.Slices) > 0 && !running.isLocated[index]:
 		// Extents are immutable, so outdated slices cost only their bytes.
 		last := member.Slices[len(member.Slices)-1]
 		running.isLocated[index] = plan.requestAccess(running, index, &pb.Inode{Id: member.ID, Slices: member.Slices, Size: fragment.GetSliceEnd(last)}, last.Extent.Site)
 		return false
-	case !member.isLoaded:
+	case isPending:
 		return false
+	case member.inode == nil && running.follower == nil:
+		return false // A later Load or an application may still find it.
 	case member.inode == nil:
 		running.finishedAt[index] = plan.now
 		return true
+	case running.isLocated[index] && member.HasSlices(member.inode.Slices):
+		return true
 	default:
-		isLocated := running.isLocated[index] && member.HasSlices(member.inode.Slices)
-		running.isRequested[index] = isLocated || plan.requestAccess(running, index, member.inode, member.site)
-		return running.isRequested[index]
+		return plan.requestAccess(running, index, member.inode, member.site)
 	}
 }
 
