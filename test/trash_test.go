@@ -66,7 +66,7 @@ func TestTrash(t *testing.T) {
 		"files": checkTrashOfFiles, "trees": checkTrashOfTrees, "selection": checkTrashSelection, "rights": checkTrashRights,
 		"exposure": checkTrashExposure, "recreation": checkTrashOfRecreatedDirectories, "group": checkRestoreInheritsGroup,
 		"staging": checkTrashOmitsStagingDirectories, "transactions": checkTrashOmitsTransactionFiles, "merging": checkRestoreExposesNothing,
-		"sealing": checkTrashOutlastsSealing,
+		"sealing": checkTrashOutlastsSealing, "successors": checkTrashFollowsASealedTree,
 	} {
 		t.Run(name, func(t *testing.T) {
 			local := cluster.GetPath("vancouver-1", name)
@@ -281,6 +281,18 @@ func checkTrashOutlastsSealing(t *testing.T, local, remote string) {
 	expectScriptFailure(t, remote, 0, `"$0" trash restore . --since 1h`, `"oak" is sealed`)
 	requireScript(t, remote, `"$0" trash restore oak/textures/bark --as copy; test "$(cat copy)" = data
 "$0" unseal oak; mv oak/empty renamed; "$0" trash restore oak --since 1h; test "$(cat oak/textures/bark)" = data; test ! -e oak/empty`)
+}
+
+func checkTrashFollowsASealedTree(t *testing.T, local, remote string) {
+	requireScript(t, local, `mkdir -p private/staging/textures public; chmod 700 private; cd private; echo data >staging/textures/bark; rm staging/textures/bark
+"$0" seal staging --wait; mv staging v1`)
+	expectTrash(t, remote, "private/v1/textures/bark removed 5")
+	requireScript(t, local, `"$0" unseal private/v1; "$0" seal private/v1 --wait; "$0" unseal private/v1; mv private/v1 public/v2`)
+	expectTrash(t, remote+"/public", "v2/textures/bark removed 5")
+	if output, _ := runScript(remote, firstUID, `"$0" trash list .`); strings.Contains(output, "bark") {
+		t.Errorf("another user's list has a file that was removed in a private directory: %s", output)
+	}
+	requireScript(t, remote, `"$0" trash restore public/v2 --since 1h; test "$(cat public/v2/textures/bark)" = data; test ! -e private/staging`)
 }
 
 // checkRestoreInheritsGroup restores as a user outside the group of a set-group-ID directory.

@@ -39,6 +39,8 @@ type trashIndex struct {
 	// mutex guards the other fields during requests.
 	mutex  sync.Mutex
 	shards map[uint64][]trashShard
+	// replacedTops has the entries with a successor, by the directory that has that now. It never changes after the load.
+	replacedTops map[uint64][]*pb.TrashEntry
 	// refusal is the first one that has left entries out.
 	refusal error
 	// forgottenTimeNs is the latest TrashReply.forgotten_time_ns.
@@ -56,14 +58,14 @@ func (volume *Volume) callTrash(ctx context.Context, address trashShard, request
 
 // loadTrashIndex asks every shard of every site.
 func (volume *Volume) loadTrashIndex(ctx context.Context) (*trashIndex, error) {
-	index, config := &trashIndex{volume: volume, shards: map[uint64][]trashShard{}}, volume.config.Connection.GetConfig()
+	index, config := &trashIndex{volume: volume, shards: map[uint64][]trashShard{}, replacedTops: map[uint64][]*pb.TrashEntry{}}, volume.config.Connection.GetConfig()
 	var addresses []trashShard
 	for shard := range config.ShardCount {
 		for _, site := range config.GetSiteNumbers() {
 			addresses = append(addresses, trashShard{site, shard})
 		}
 	}
-	return index, index.visitShards(ctx, addresses, func(ctx context.Context, address trashShard) error {
+	err := index.visitShards(ctx, addresses, func(ctx context.Context, address trashShard) error {
 		for after := uint64(0); ; {
 			reply, err := volume.callTrash(ctx, address, &pb.TrashRequest{Kind: &pb.TrashRequest_ListDirectories{ListDirectories: after}})
 			index.mutex.Lock()
@@ -79,6 +81,10 @@ func (volume *Volume) loadTrashIndex(ctx context.Context) (*trashIndex, error) {
 			}
 		}
 	})
+	if err == nil {
+		err = index.loadReplacedTops(ctx)
+	}
+	return index, err
 }
 
 // visitShards calls visit concurrently. A refusal does not end the others.
@@ -109,9 +115,19 @@ func (index *trashIndex) recordRefusal(err error) error {
 }
 
 // listEntries returns the entries and tombstones of directories, oldest first. name, if not empty, selects those of one name.
-func (index *trashIndex) listEntries(ctx context.Context, directories []uint64, name string) (entries []*pb.TrashEntry, err error) {
+func (index *trashIndex) listEntries(ctx context.Context, directories []uint64, name string) ([]*pb.TrashEntry, error) {
+	directories = slices.Compact(slices.Sorted(slices.Values(directories)))
+	entries, err := index.fetchEntries(ctx, directories, name)
+	entries = append(entries, index.listReplacedTops(directories, name)...)
+	correctEntryTimes(entries)
+	slices.SortFunc(entries, compareTrashEntries)
+	return entries, err
+}
+
+// fetchEntries returns what the shards have indexed under directories, which is sorted, and name.
+func (index *trashIndex) fetchEntries(ctx context.Context, directories []uint64, name string) (entries []*pb.TrashEntry, err error) {
 	linksByShard := map[trashShard][]*pb.ParentLink{}
-	for _, directory := range slices.Compact(slices.Sorted(slices.Values(directories))) {
+	for _, directory := range directories {
 		for _, address := range index.shards[directory] {
 			linksByShard[address] = append(linksByShard[address], &pb.ParentLink{Directory: directory, Name: []byte(name)})
 		}
@@ -131,8 +147,6 @@ func (index *trashIndex) listEntries(ctx context.Context, directories []uint64, 
 		}
 		return nil
 	})
-	correctEntryTimes(entries)
-	slices.SortFunc(entries, compareTrashEntries)
 	return entries, err
 }
 

@@ -35,8 +35,8 @@ func (edit *change) copyToTrash(inode *pb.Inode, operation *pb.Operation) {
 		edit.addTrashEntry(inode, change.Removed, pb.TrashReason_TRASH_REASON_REPLACED)
 	case change.GetRemoved() != nil && change.Added == nil && !change.DetachesTree:
 		edit.addTrashEntry(inode, change.Removed, pb.TrashReason_TRASH_REASON_REMOVED)
-	case change.GetDetachesTree() && change.Removed != nil && !fragment.IsSealed(inode.Id) && edit.state.IsFormatActive(format.Version5):
-		edit.addTrashEntry(inode, change.Removed, pb.TrashReason_TRASH_REASON_SEALED)
+	case change.GetDetachesTree() && change.Removed != nil && (!fragment.IsSealed(inode.Id) || operation.Draft != 0) && edit.state.IsFormatActive(format.Version5):
+		edit.addTrashEntry(inode, change.Removed, pb.TrashReason_TRASH_REASON_SEALED).Successor = operation.Draft
 	case truncatesToZero(operation) && inode.Size > 0:
 		for _, link := range inode.Links[:min(len(inode.Links), maxTruncatedLinkCount)] {
 			edit.addTrashEntry(inode, link, pb.TrashReason_TRASH_REASON_TRUNCATED)
@@ -150,14 +150,15 @@ func keepOnlyAccessACL(inode *pb.Inode) {
 	}
 }
 
-func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason pb.TrashReason) {
+// addTrashEntry returns the entry, which commitWrites stores.
+func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason pb.TrashReason) *pb.TrashEntry {
 	state, entry := edit.state, edit.newTrashEntry(inode, link, reason)
 	// Of the names of a file, the last that is removed or the first that is truncated accounts for its extents.
 	isSharedByName := len(inode.Links) > 1 && (reason != pb.TrashReason_TRASH_REASON_TRUNCATED || link != inode.Links[0])
 	if isSharedByName && edit.reuseLinkedContent(entry, inode) {
 		entry.RowBytes = computeTrashRowBytes(entry)
 		edit.addWrite(func() { state.storeTrashEntry(entry, nil) })
-		return
+		return entry
 	}
 	stored := state.AddSlices(&pb.Inode{Id: inode.Id, Slices: inode.Slices, OmittedSliceCount: inode.OmittedSliceCount})
 	content := &pb.TrashContent{Slices: fragment.ShareSlices(stored.Slices, inode.Id)}
@@ -201,6 +202,7 @@ func (edit *change) addTrashEntry(inode *pb.Inode, link *pb.ParentLink, reason p
 		}
 		state.storeTrashEntry(entry, extents)
 	})
+	return entry
 }
 
 // storeTrashEntry stores the next entry, whose own content has extents.
@@ -236,8 +238,11 @@ func makeTrashNamePrefix(link *pb.ParentLink) []byte {
 
 // indexTrashEntry adds or removes the rows that refer to entry.
 func (state *machine) indexTrashEntry(entry *pb.TrashEntry, isPresent bool) {
-	number := entry.Key.Number
-	state.setFlag(binary.BigEndian.AppendUint64(makeTrashNamePrefix(entry.Link), number), isPresent)
+	number, link := entry.Key.Number, entry.Link
+	if entry.Successor != 0 {
+		link = &pb.ParentLink{Directory: fragment.ReplacedTopsID}
+	}
+	state.setFlag(binary.BigEndian.AppendUint64(makeTrashNamePrefix(link), number), isPresent)
 	if entry.ForeignSites != 0 {
 		state.setFlag(makeKey(tableForeignTrash, number), isPresent)
 	}

@@ -170,7 +170,9 @@ type TrashEntry struct {
 	DirectoryVersion uint64 `protobuf:"varint,465,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// exposure_sum adds, with overflow, each Inode.exposure_time_ns that the remover's mount knew of link.directory and its ancestors.
 	// While those have that sum, none of them has changed after the entry, whatever the clocks say.
-	ExposureSum   int64 `protobuf:"fixed64,466,opt,name=exposure_sum,json=exposureSum,proto3" json:"exposure_sum,omitempty"`
+	ExposureSum int64 `protobuf:"fixed64,466,opt,name=exposure_sum,json=exposureSum,proto3" json:"exposure_sum,omitempty"`
+	// successor is the top of the tree that has replaced inode, by a seal or an unseal. Such an entry is listed under fragment.ReplacedTopsID.
+	Successor     uint64 `protobuf:"fixed64,467,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,13 @@ func (x *TrashEntry) GetDirectoryVersion() uint64 {
 func (x *TrashEntry) GetExposureSum() int64 {
 	if x != nil {
 		return x.ExposureSum
+	}
+	return 0
+}
+
+func (x *TrashEntry) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
 	}
 	return 0
 }
@@ -1470,7 +1479,7 @@ var File_trash_proto protoreflect.FileDescriptor
 
 const file_trash_proto_rawDesc = "" +
 	"\n" +
-	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xfa\x05\n" +
+	"\vtrash.proto\x12\x06roamfs\x1a\x0efragment.proto\"\x99\x06\n" +
 	"\n" +
 	"TrashEntry\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.roamfs.TrashKeyR\x03key\x12&\n" +
@@ -1494,7 +1503,8 @@ const file_trash_proto_rawDesc = "" +
 	"\x0elinked_content\x18\xcf\x03 \x01(\v2\x18.roamfs.LinkedContentKeyR\rlinkedContent\x12$\n" +
 	"\rforeign_bytes\x18\xd0\x03 \x03(\x04R\fforeignBytes\x12,\n" +
 	"\x11directory_version\x18\xd1\x03 \x01(\x04R\x10directoryVersion\x12\"\n" +
-	"\fexposure_sum\x18\xd2\x03 \x01(\x10R\vexposureSum\"K\n" +
+	"\fexposure_sum\x18\xd2\x03 \x01(\x10R\vexposureSum\x12\x1d\n" +
+	"\tsuccessor\x18\xd3\x03 \x01(\x06R\tsuccessor\"K\n" +
 	"\x10LinkedContentKey\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fdata_version\x18\x02 \x01(\x04R\vdataVersion\"k\n" +
