@@ -10,4 +10,6 @@
 
 **Cost.** Each discard takes two more rounds of requests to the shards, and one more audit.
 
-**Open.** With all later fixes merged, `finds/storage/failed_disk_discards_full_trash --two-disks` kept 48 of 49 entries in its one run, on shared cores. It had passed before. That was not traced.
+**A second cause.** `finds/storage/failed_disk_discards_full_trash --two-disks` still lost 1 of 49 entries in one of four runs. The log showed a healthy node that lacked 2.5 MB: the planner's copies for the offline disks
+may leave 10% available, and a node discards below 12%. While a disk may return, those copies now leave 16% on a node with that much trash (`TestCopiesForAnOfflineDiskStopShortOfTheDiscards`).
+A group that is far larger than its estimate can still cross that margin. On a fuller site, the third replica of a few more groups waits for the disk, or for `replacement_timeout`.

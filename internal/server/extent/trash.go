@@ -24,7 +24,7 @@ import (
 const (
 	// A node discards trash in advance to keep the first of these shares of its capacity available that it can, so that no save, move or
 	// copy waits for a discard as a rule.
-	trashHeadroomPercent, minTrashHeadroomPercent = fragment.MoveHeadroomPercent + 2, sitemap.MinCopyHeadroomPercent + 1
+	trashHeadroomPercent, minTrashHeadroomPercent = sitemap.TrashHeadroomPercent, sitemap.MinCopyHeadroomPercent + 1
 	// minFailureDuration is how long, at least, a lack that the trash cannot end causes no further request to the shards.
 	minFailureDuration = 200 * time.Millisecond
 	// discardSettleDelay lets the hints of another node's discard arrive.

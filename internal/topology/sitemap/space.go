@@ -14,6 +14,8 @@ const (
 	CopyHeadroomPercent = fragment.MoveHeadroomPercent
 	// MinCopyHeadroomPercent is half of the headroom of any other group. A learner copies nothing below it, without waiting for the planner.
 	MinCopyHeadroomPercent = 2
+	// TrashHeadroomPercent is the share of its capacity that a node keeps available by discards of trash.
+	TrashHeadroomPercent = CopyHeadroomPercent + 2
 )
 
 // getHeadroomPercent returns the headroom for the copy of an extent set with missingCount missing voters.

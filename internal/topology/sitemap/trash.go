@@ -60,14 +60,24 @@ func countTrashInReports(siteMap *pb.SiteMap, reports map[uint32]NodeReport) map
 		return nil
 	}
 	awaitsDisk := slices.ContainsFunc(siteMap.GetNodes(), func(node *pb.SiteNode) bool { return getCapacity(node.Number).GetAwaitsDisk() })
-	if awaitsDisk && CountInactiveExtentVoters(siteMap) == 0 {
-		return reports
-	}
-	reports = maps.Clone(reports)
+	keepsTrash, counted := awaitsDisk && CountInactiveExtentVoters(siteMap) == 0, maps.Clone(reports)
 	for node, capacity := range CountTrashAsAvailable(siteMap, getCapacity) {
 		report := reports[node]
-		report.Capacity, report.IsFull = capacity, report.IsFull && !capacity.AwaitsDiscard
-		reports[node] = report
+		if keepsTrash {
+			report.Capacity = reserveTrashMargin(report.Capacity, capacity.AvailableBytes-min(capacity.AvailableBytes, report.Capacity.AvailableBytes))
+		} else {
+			report.Capacity, report.IsFull = capacity, report.IsFull && !capacity.AwaitsDiscard
+		}
+		counted[node] = report
 	}
-	return reports
+	return counted
+}
+
+// reserveTrashMargin returns capacity with less available, so that a copy which leaves CopyHeadroomPercent leaves TrashHeadroomPercent,
+// at which a node with trashBytes starts to discard. The margin is thrice their difference, because the size of a copy is an estimate.
+func reserveTrashMargin(capacity *pb.Capacity, trashBytes uint64) *pb.Capacity {
+	const marginPercent = 3 * (TrashHeadroomPercent - CopyHeadroomPercent)
+	reduced := capacity.CloneVT()
+	reduced.AvailableBytes -= min(capacity.AvailableBytes, trashBytes, capacity.TotalBytes/100*marginPercent)
+	return reduced
 }

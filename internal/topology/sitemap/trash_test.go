@@ -21,3 +21,18 @@ func TestEachNodeHasItsShareOfTheTrash(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiesForAnOfflineDiskStopShortOfTheDiscards(t *testing.T) {
+	sets := []*pb.ReplicaSet{{Voters: []uint32{1, 2, 3}}}
+	siteMap := &pb.SiteMap{Shards: sets, ExtentSets: sets, Nodes: []*pb.SiteNode{{Number: 1}, {Number: 2}, {Number: 3}}}
+	for trashBytes, expectsSpace := range map[uint64]bool{0: true, 500: false} {
+		reports := map[uint32]NodeReport{
+			1: {Capacity: &pb.Capacity{TotalBytes: 1000, AvailableBytes: 130, TrashBytes: trashBytes}},
+			2: {Capacity: &pb.Capacity{AwaitsDisk: true}},
+		}
+		node := &plannedNode{NodeReport: countTrashInReports(siteMap, reports)[1]}
+		if hasSpace := (&planner{isForExtents: true, groupBytes: 20}).hasSpace(node, 1, 1); hasSpace != expectsSpace {
+			t.Errorf("with %d bytes of trash, hasSpace is %t for a copy that leaves 11%%", trashBytes, hasSpace)
+		}
+	}
+}
