@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
@@ -168,4 +169,17 @@ func TestCopiedLogsReplaceTheReplayAfterARestart(t *testing.T) {
 	node.stopService()
 	node.startService()
 	requireEqual(t, "HasUnreplayedDisks after the copy and a restart", site.getService(1).store.HasUnreplayedDisks(), false)
+}
+
+func TestNodeAwaitsAnOfflineDiskWhoseReplicasItHasRepaired(t *testing.T) {
+	t.Parallel()
+	site := startCluster(t, 1, func(config *ServiceConfig) {
+		useSeparateDisk(config)
+		config.ReplacementTimeout = time.Hour
+	}).sites[1]
+	site.nodes[1].unmountDisk()
+	service := site.getService(1)
+	requireEqual(t, "awaitsDisk for a disk that had no replicas", service.awaitsDisk(), false)
+	service.trash.offlineSince.Store(int64(clock.Now()))
+	requireEqual(t, "awaitsDisk without offline bytes", service.awaitsDisk(), true)
 }

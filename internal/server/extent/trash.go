@@ -57,7 +57,7 @@ type Trash interface {
 type trashState struct {
 	// isFreeing states that the latest attempt of discardTrashInAdvance has found trash to free.
 	isFreeing atomic.Bool
-	// offlineSince is the clock.Instant from which the node has had replicas on an offline disk, or 0.
+	// offlineSince is the clock.Instant from which a disk with replicas has been offline, or 0.
 	offlineSince atomic.Int64
 	// blockedCopyBytes is the last argument of SetBlockedCopyBytes.
 	blockedCopyBytes atomic.Int64
@@ -120,7 +120,8 @@ func (service *Service) SetBlockedCopyBytes(byteCount int64) {
 // awaitsDisk returns pb.Capacity.AwaitsDisk.
 func (service *Service) awaitsDisk() bool {
 	offlineSince := &service.trash.offlineSince
-	if service.store.GetOfflineBytes() == 0 {
+	// The repair onto the other disks ends the offline bytes, and takes the space that the disk's return gives back.
+	if service.store.GetOfflineBytes() == 0 && (offlineSince.Load() == 0 || !service.store.HasUnreadDisks()) {
 		offlineSince.Store(0)
 		return false
 	}
