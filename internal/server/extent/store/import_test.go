@@ -186,3 +186,14 @@ func TestUnmountedTargetOfFstabIsNoDisk(t *testing.T) {
 	})
 	test.requireProblem(3, "no file system is mounted at \""+mountPoint+"\"")
 }
+
+func TestUnmountedTargetOfAMountUnitIsNoDisk(t *testing.T) {
+	t.Parallel()
+	test, mountPoint, configDirectory := startDiskTest(t), filepath.Join(t.TempDir(), "new disk"), t.TempDir()
+	test.restartStore(func() error {
+		test.config.Disks, test.config.FstabPath = append(test.config.Disks, filepath.Join(mountPoint, "extents")), filepath.Join(configDirectory, "fstab")
+		unitDirectory := filepath.Join(configDirectory, "systemd/system")
+		return errors.Join(os.MkdirAll(unitDirectory, 0o700), os.WriteFile(unitDirectory+"/disk.mount", []byte("[Mount]\nWhere="+mountPoint+"\n"), 0o600))
+	})
+	test.requireProblem(3, "disk.mount lists")
+}

@@ -36,7 +36,7 @@ func (store *Store) measureMountDepth(directory string) (rows.Number, error) {
 	}
 }
 
-// checkMounted fails if directory is in a mount point that lacks its disk, by the last disk at this path or by the fstab file.
+// checkMounted fails if directory is in a mount point that lacks its disk, by the last disk at this path, by the fstab file or by a mount unit.
 func (store *Store) checkMounted(directory string) error {
 	depth, err := store.measureMountDepth(directory)
 	if err != nil {
@@ -57,25 +57,52 @@ func (store *Store) checkMounted(directory string) error {
 			return fmt.Errorf("no file system is mounted at %q or above it, unlike with the previous disk at this path: mount a disk there", filepath.Dir(directory))
 		}
 	}
-	return checkFstab(cmp.Or(store.config.FstabPath, "/etc/fstab"), directory)
+	fstabPath := cmp.Or(store.config.FstabPath, "/etc/fstab")
+	if err := checkMountTargets(listFstabTargets(fstabPath), fstabPath, directory); err != nil {
+		return err
+	}
+	unitPaths, _ := filepath.Glob(filepath.Join(filepath.Dir(fstabPath), "systemd/system/*.mount")) // The pattern is valid.
+	for _, unitPath := range unitPaths {
+		if err := checkMountTargets(listUnitTargets(unitPath), unitPath, directory); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// checkFstab fails if the file at fstabPath has a mount point that contains directory and is not mounted. An unreadable file has none.
-func checkFstab(fstabPath, directory string) error {
-	resolved, _ := filepath.EvalSymlinks(directory) // It is empty after an error.
+// listFstabTargets returns none for an unreadable file.
+func listFstabTargets(fstabPath string) (targets []string) {
 	content, _ := os.ReadFile(fstabPath)
 	for line := range strings.Lines(string(content)) {
-		fields := strings.Fields(line)
-		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") {
-			continue
+		if fields := strings.Fields(line); len(fields) >= 2 && !strings.HasPrefix(fields[0], "#") {
+			target, _ := strconv.Unquote(`"` + fields[1] + `"`) // It has octal escapes.
+			targets = append(targets, target)
 		}
-		target, _ := strconv.Unquote(`"` + fields[1] + `"`) // It has octal escapes.
+	}
+	return targets
+}
+
+// listUnitTargets is listFstabTargets for a mount unit of systemd.
+func listUnitTargets(unitPath string) (targets []string) {
+	content, _ := os.ReadFile(unitPath)
+	for line := range strings.Lines(string(content)) {
+		if key, value, _ := strings.Cut(line, "="); strings.TrimSpace(key) == "Where" {
+			targets = append(targets, strings.TrimSpace(value))
+		}
+	}
+	return targets
+}
+
+// checkMountTargets fails if one of targets, which the file at sourcePath lists, contains directory and is not mounted.
+func checkMountTargets(targets []string, sourcePath, directory string) error {
+	resolved, _ := filepath.EvalSymlinks(directory) // It is empty after an error.
+	for _, target := range targets {
 		// The target is not resolved, because an unrelated mount may block that.
 		if prefix := filepath.Clean(target) + "/"; !strings.HasPrefix(directory, prefix) && !strings.HasPrefix(resolved, prefix) {
 			continue
 		}
 		if isMounted, err := mountinfo.Mounted(target); err == nil && !isMounted {
-			return fmt.Errorf("no file system is mounted at %q, which %s lists: mount a disk there", target, fstabPath)
+			return fmt.Errorf("no file system is mounted at %q, which %s lists: mount a disk there", target, sourcePath)
 		}
 	}
 	return nil

@@ -63,7 +63,7 @@ type Config struct {
 	Disks []string
 	// DiskFileSystem reaches the Disks other than Directory, whose failures are not the node's. nil means FileSystem.
 	DiskFileSystem FileSystem
-	// FstabPath lists the mount points that are no new disks while they are not mounted. "" means /etc/fstab.
+	// FstabPath lists the mount points that are no new disks while they are not mounted. So do the units in systemd/system beside it. "" means /etc/fstab.
 	FstabPath string
 	// Owner describes the node. A disk that has been labelled by another is not used.
 	Owner string
