@@ -127,5 +127,5 @@ The measurements are those of the last run on separate machines, whose loads wou
 - **For the first 30 s the nodes are short of CPU**, with 600 Loads pending per mount and 2 million leases after 5 s. In that time 48 calls were refused for the other site's silence, and one for that of a leader.
 - **The gate keeps a queue of 30 ms, which is above the health detector's 25 ms.** A node whose link stays full for 10 s beside idle peers is degraded, as before. That cost the loads about 10 s. Exempting it would also exempt a busy slow node.
 - **Short replies wait behind the mount's own prefetches**, because a connection's messages keep their order. With 24 mounts and links of 200 Mbit/s, a refusal arrived up to 8.8 s after its call in 3 of 6 cuts (bug 607), and a rename took up to
-  6.2 s without a fault. Without the gate, 67 refusals in 3 cuts were late. Prefetches would need a lane of their own, outside the heartbeats' barrier.
+  6.2 s without a fault. Without the gate, 67 refusals in 3 cuts were late. They [now have a queue of their own](prefetch-lanes.md).
 - Sites of 40 nodes with 2 cores were not run again.

@@ -44,6 +44,8 @@ type responseBudget struct {
 	backgroundSlots *semaphore.Weighted
 	// waiterCount counts the calls that wait for classes.
 	waiterCount atomic.Int64
+	// unreservedBytes is the length of the unsent responses that have no reservation.
+	unreservedBytes atomic.Int64
 }
 
 func newResponseBudget() *responseBudget {
@@ -216,11 +218,11 @@ func SuspendReservation(ctx context.Context) {
 	}
 }
 
-// IsResponseOverBudget reports whether the handler of ctx has no reservation, and more responses wait for the link than all budgets
-// permit. It should then discard its response, and produce it again after ReserveResponse.
+// IsResponseOverBudget reports whether the handler of ctx has no reservation, and the unsent responses without one exceed a class's
+// budget. It should then discard its response, and produce it again after ReserveResponse.
 func IsResponseOverBudget(ctx context.Context) bool {
 	call, isFound := ctx.Value(reservationKey{}).(*reservation)
-	return isFound && call.byteCount.Load() == 0 && call.conn.endpoint.GetBacklogBytes() > int64(budgetClassCount)*classBudgetBytes
+	return isFound && call.byteCount.Load() == 0 && call.conn.endpoint.responseBudget.unreservedBytes.Load() > classBudgetBytes
 }
 
 func (call *reservation) releaseSlot() {
@@ -238,11 +240,16 @@ func (call *reservation) releaseBytes() {
 // finishHandler makes response hold the reserved bytes.
 func (call *reservation) finishHandler(response Payload) Payload {
 	call.releaseSlot()
+	budget, unreservedBytes := call.conn.endpoint.responseBudget, int64(0)
 	if call.byteCount.Load() == 0 {
-		return response
+		if unreservedBytes = int64(response.GetLength()); unreservedBytes < minGatedLength {
+			return response
+		}
+		budget.unreservedBytes.Add(unreservedBytes)
 	}
 	return Payload{Parts: response.Parts, Release: func() {
 		response.Discard()
+		budget.unreservedBytes.Add(-unreservedBytes)
 		call.releaseBytes()
 	}}
 }

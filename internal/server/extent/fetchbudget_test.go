@@ -47,7 +47,7 @@ func TestReadsThatWaitForTheFetchBudgetHoldNoBuffers(t *testing.T) {
 
 func TestFetchedResponseIsProducedAgainBehindALongBacklog(t *testing.T) {
 	t.Parallel()
-	const fillerCount, fillerLength = 20, 16 << 20
+	const fillerCount, fillerLength = 12, 16 << 20
 	authority, filler := pkitest.NewAuthority(t), make([]byte, fillerLength)
 	server, address := transporttest.StartServer(t, authority.IssueNode(1, 1))
 	server.HandleMessages(transport.ServiceShard, pki.RoleMount, func(conn *transport.Conn, _ []byte) { conn.Send(transport.ServiceShard, nil) })
@@ -81,7 +81,7 @@ func TestFetchedResponseIsProducedAgainBehindALongBacklog(t *testing.T) {
 	for range fillerCount {
 		go func() { _, _ = stalled.Call(t.Context(), transport.ServiceAdmin) }() // It ends with the test.
 	}
-	waitUntil(t, "the responses are in the backlog", func() bool { return server.GetBacklogBytes() >= fillerCount*3/4*fillerLength })
+	waitUntil(t, "the responses are in the backlog", func() bool { return server.GetBacklogBytes() >= fillerCount/2*fillerLength })
 	requireEqual(t, "attempts behind a backlog", countAttempts(), 2)
 }
 

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	windowGain = 4
 	// A window loses at most one in windowDecayDivisor of its size in one round trip with traffic.
 	windowDecayDivisor = 16
+	// A link's base round trip is measured again after basePause without an arrival. Until then it at most doubles in baseGrowthTime.
+	basePause      = time.Second
+	baseGrowthTime = 10 * time.Minute
 )
 
 // linkWindow bounds the bytes that a node holds in memory for transfers from other sites. Its size is windowGain times what
@@ -31,12 +35,34 @@ type linkWindow struct {
 	// byteSeconds sums the bytes that have arrived since sampleStart, each multiplied by its round-trip time.
 	sampleStart clock.Instant
 	byteSeconds float64
+	// bases is indexed by site.
+	bases map[uint32]baseRoundTrip
+}
+
+type baseRoundTrip struct {
+	duration    time.Duration
+	lastArrival clock.Instant
 }
 
 func newLinkWindow() *linkWindow {
-	window := &linkWindow{Weighted: semaphore.NewWeighted(maxWindowBytes), size: minWindowBytes}
+	window := &linkWindow{Weighted: semaphore.NewWeighted(maxWindowBytes), size: minWindowBytes, bases: map[uint32]baseRoundTrip{}}
 	window.TryAcquire(maxWindowBytes - minWindowBytes)
 	return window
+}
+
+// excludeQueueing returns the least roundTripTime to site during the current transfers. It keeps 0, which means unknown.
+func (window *linkWindow) excludeQueueing(site uint32, roundTripTime time.Duration, now clock.Instant) time.Duration {
+	if roundTripTime == 0 {
+		return 0
+	}
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	base, isKnown := window.bases[site]
+	if elapsed := now.Sub(base.lastArrival); isKnown && elapsed < basePause {
+		roundTripTime = min(roundTripTime, time.Duration(float64(base.duration)*math.Exp2(elapsed.Seconds()/baseGrowthTime.Seconds())))
+	}
+	window.bases[site] = baseRoundTrip{roundTripTime, now}
+	return roundTripTime
 }
 
 // recordArrival counts byteCount that have crossed a link. roundTripTime must exclude the time that they were queued,

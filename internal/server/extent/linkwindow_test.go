@@ -25,3 +25,20 @@ func TestLinkWindowFollowsTheLink(t *testing.T) {
 		window.Release(window.size)
 	}
 }
+
+// Bug 903. At 1 Gbit/s, all that exceeds the bandwidth-delay product waits in a queue that the gateway's round trips pass too.
+func TestLinkWindowDoesNotGrowWithItsOwnQueue(t *testing.T) {
+	const site, bytesPerSecond, baseTime = 1, 125e6, 150 * time.Millisecond
+	window, now, roundTripTime := newLinkWindow(), clock.Instant(0), baseTime
+	for range 200 {
+		now = now.Add(baseTime)
+		window.recordArrival(int64(bytesPerSecond*baseTime.Seconds()), window.excludeQueueing(site, roundTripTime, now), now)
+		roundTripTime = time.Duration(float64(window.size) / bytesPerSecond * float64(time.Second))
+	}
+	if window.size > 2*minWindowBytes {
+		t.Errorf("the window has %d bytes, expected at most %d", window.size, 2*minWindowBytes)
+	}
+	if actual := window.excludeQueueing(site, 2*baseTime, now.Add(basePause)); actual != 2*baseTime {
+		t.Errorf("after a pause, the base round trip is %v, expected the new %v", actual, 2*baseTime)
+	}
+}

@@ -31,7 +31,8 @@ type Gateway interface {
 
 // recordArrival counts byteCount from site in window.
 func (service *Service) recordArrival(window *linkWindow, site uint32, byteCount int) {
-	window.recordArrival(int64(byteCount), service.config.Gateway.GetRoundTripTime(site), clock.Now())
+	now := clock.Now()
+	window.recordArrival(int64(byteCount), window.excludeQueueing(site, service.config.Gateway.GetRoundTripTime(site), now), now)
 }
 
 // handleWANCall is the gateway.CallHandler of transport.ServiceExtent.
