@@ -40,3 +40,16 @@ The first version let that time exceed 1 s. In `mountsim`, reads then waited for
   On an idle 32-core machine (three alternating runs), a second pass over a mapping of 6 GiB took 11.9 s (11.7 to 13.3) instead of 0.027 s (0.021 to 0.041), as long as the first. With 2 GiB it took 0.01 s before and after.
 - Near the limit, files with pages lose them when a renewal is 1 s late instead of 2 s.
 - The bound still assumes that the machine drops 3 GiB in 1.3 s.
+
+## Why the limit stays
+
+The second pass above is as fast as before only if all 6 GiB stay mapped, so no choice of the evicted range regains it. None of these was built.
+
+| Option | Why not |
+|---|---|
+| A limit that grows with the cores, and drops in parallel | The bound must hold on a render node whose cores are all busy. The measured margin with eight busy processes on four cores is 0.50 s at 3 GiB already. |
+| A limit that follows the measured speed of drops, or the machine's load | The load can rise between the fill and the lease's end, and old bytes would then depend on a heuristic. |
+| Unmap the pages first, and free them later | A fault maps a cached page again without a request. A size of 0 would prevent that, but gives `SIGBUS`. |
+| Evict the newest range when an evicted one is read again | A cyclic pass would find half of its 6 GiB, and so still take about 6 s. Ranges that nobody uses any more would then stay. |
+
+A sealed tree has no limit, and is the way to keep such a mapping.
