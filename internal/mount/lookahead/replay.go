@@ -52,6 +52,9 @@ func (workers *Workers) ListMissingNames(directory uint64) []workingset.NameBloc
 
 // LookUpNames has a worker look up names in the directory at directoryPath, after those of earlier calls. It never blocks.
 func (workers *Workers) LookUpNames(directoryPath string, names []workingset.NameBlock) {
+	if len(workers.replays) == 0 {
+		workers.retryCount.Store(0)
+	}
 	select {
 	case workers.replays <- &replayedDirectory{path: directoryPath, blocks: names}:
 		workers.startWorker()

@@ -50,7 +50,7 @@ func TestSaturatedMachineDelaysReplaysAndDropsOtherTasks(t *testing.T) {
 				workers.RecordMissingName(1, 1, fmt.Sprintf("%s.%04d", prefix, number), true)
 			}
 		}
-		time.Sleep(time.Minute)
+		time.Sleep(maxRetryCount / 2 * retryInterval)
 		if count, taskCount := startCount.Load(), len(workers.windows)+len(workers.predictions); count != 0 || taskCount != 0 {
 			t.Errorf("a saturated machine has started %d workers and queued %d windows and predictions, expected none", count, taskCount)
 		}
@@ -58,6 +58,13 @@ func TestSaturatedMachineDelaysReplaysAndDropsOtherTasks(t *testing.T) {
 		time.Sleep(retryInterval + 2*workerLifetime)
 		if count := startCount.Load(); count != 1 || len(workers.replays) != 0 {
 			t.Errorf("an idle processor has started %d workers and left %d replays, expected 1 and 0", count, len(workers.replays))
+		}
+		idleCount.Store(0)
+		workers.LookUpNames(".", nil)
+		time.Sleep((maxRetryCount + 1) * retryInterval)
+		idleCount.Store(1)
+		if time.Sleep(time.Minute); startCount.Load() != 1 {
+			t.Error("a replay has started after the end of a long saturation, expected none")
 		}
 	})
 }
