@@ -4,7 +4,7 @@ Independent testers and developers (models) saw or read these while they worked 
 
 | Area | Lead | Evidence |
 |---|---|---|
-| Core | A WAN outage of 1.5 s refused calls about 3 s after it began. TCP's backoff is the guess. | 4 of 6 tries |
+| Core | A WAN outage of 1.5 s refused calls about 3 s after it began. The session closes at 1.5 s, and its successor's handshakes are the guess: on the emulator, a call waited 2.2 s at a round trip of 150 ms and 3.3 s at 300 ms. | 4 of 6 tries; no refusal in 6 on the emulator |
 | Core | A directory that is handed off while its decision is undelivered loses that rename with its old site. | Simulation |
 | Core | `TestPromisesHoldUnderLoadAndFaults` had six calls of 11 to 12 s while four heavy tests shared four cores. | Once |
 | Core | Just after a heal, a read succeeded, and the unlock that followed was refused for 4 s of silence. `TestLockQueryEndsTheLockOfASilentMount` failed so in its cleanup, and now waits for a lock first. The cause is inferred. | Once under load; 0 of 24 repetitions, also of e8c9515e |

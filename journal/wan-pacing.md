@@ -171,7 +171,7 @@ On three shared cores, 12,000 goroutines that compute and yield were added to th
 The estimate then rose to 138 to 170 MB/s, above the link's 125. Without the single reads before the bulk, the old pacer had fallen only briefly, so the first attempts at a reproduction failed.
 
 **It does not end the collapse on VMs.** With 1,000 mounts the lowest estimate was 19 MB/s in one run and 0.9 in the next, against 1.4 without the change. In the second, the gateway lost half of its time to its host, and the packets probably waited
-in its tunnel, which the process cannot see. The pacer yields to any queue that is not its own. What is left to try is that a sender with little to send never lowers its estimate, as in BBR. The kernel's round-trip time was rejected on paper, since a proxy that ends TCP hides the link from it.
+in its tunnel, which the process cannot see. The pacer yields to any queue that is not its own. A gateway with a backlog [now counts its LAN round trip](cold-site-leases.md#changes) as such a delay. The kernel's round-trip time was rejected on paper, since a proxy that ends TCP hides the link from it.
 
 ## What failed
 - Small demand messages bypassed the queue only while the *total* modelled queue was short. On the first

@@ -71,9 +71,9 @@ Longer election timeouts would delay each real failover beyond the 4 s after whi
 With [one heartbeat per node](../node-heartbeats.md), renewals no longer wait in a shard's queue unless the mount has a request there. 1,000 clients with 4,000 saving threads on 32 shared cores got no refusal in three runs.
 600 clients that started at once on five starved cores were refused while their [handshakes](../site-restart.md) waited; with the wait bounded, 500 were not. The load with 36 nodes above was not compared.
 
-Full links and the repetitions of pending prefetches have [their own entry](../send-gate.md).
+Full links and the repetitions of pending prefetches have [their own entry](../send-gate.md), and so has [a cold site](../cold-site-leases.md), where leaders that heard their majority late denied having one.
 
-**Left to try.** A peer learns nothing of a leader that is elected but still applies its log. Nodes also return leaderships to the preferred node during an overload.
+**Left to try.** A peer learns nothing of a leader that is elected but still applies its log.
 
 **Tests.** `TestRequestWaitsWhileTheNodeOfItsLeaderRuns`, `TestRequestWaitsForAnElectedLeaderThatAppliesItsLog`, `TestPeerIsReachableWhileHeartbeatsWaitInItsQueue`, `TestMountThatAnswersLateKeepsItsWriteLease`, `TestNodeKeepsTheConnectionOfAStalledMount`.
 `known/overloaded_nodes_refuse_calls` gives three nodes a thousandth of a core, which equals a pause, and is an expected failure.
