@@ -11,6 +11,8 @@ const (
 	// A miss at the own site takes about lanRoundTrip, in which a mount could receive lanStallBytes.
 	lanRoundTrip  = 250 * time.Microsecond
 	lanStallBytes = 256 << 10
+	// A site's estimate of the round trip includes the queues of its nodes, so the lowest one is kept for minRoundTripLifetime.
+	minRoundTripLifetime = 30 * time.Second
 	// minLANProbability protects the nodes, whose time a site's mounts share. An idle WAN link costs nothing.
 	minLANProbability = 1.0 / 16
 	// Each of the two classes has windowStalls of requests in flight: enough to fill the link, and few
@@ -41,6 +43,8 @@ type credit struct {
 type account struct {
 	isWAN     bool
 	roundTrip time.Duration
+	// measuredAt is when an estimate had roundTrip, or 0.
+	measuredAt clock.Instant
 	// stallBytes is what the link carries in one round trip, which is what avoiding one miss is worth.
 	stallBytes int64
 	// All WAN links share one credit, since they are all idle during a stall.
@@ -53,8 +57,12 @@ func newLANAccount() *account {
 	return &account{roundTrip: lanRoundTrip, stallBytes: lanStallBytes, credit: new(credit)}
 }
 
-func (budget *account) setLink(link *pb.LinkEstimate) {
-	budget.roundTrip = max(time.Duration(link.GetRoundTripNs()), lanRoundTrip)
+func (budget *account) setLink(link *pb.LinkEstimate, now clock.Instant) {
+	roundTrip := time.Duration(link.GetRoundTripNs())
+	if roundTrip > 0 && (budget.measuredAt == 0 || roundTrip <= budget.roundTrip || now.Sub(budget.measuredAt) > minRoundTripLifetime) {
+		budget.roundTrip, budget.measuredAt = roundTrip, now
+	}
+	budget.roundTrip = max(budget.roundTrip, lanRoundTrip)
 	budget.stallBytes = max(int64(budget.roundTrip.Seconds()*float64(link.GetBytesPerSecond())), lanStallBytes)
 }
 

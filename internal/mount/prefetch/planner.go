@@ -142,7 +142,7 @@ func (plan *planner) getAccount(site uint32) *account {
 	if plan.accounts[site] == nil {
 		plan.accounts[site] = &account{isWAN: true, credit: &plan.wanCredit}
 	}
-	plan.accounts[site].setLink(plan.view.GetLink(site))
+	plan.accounts[site].setLink(plan.view.GetLink(site), plan.now)
 	return plan.accounts[site]
 }
 

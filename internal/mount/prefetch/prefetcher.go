@@ -110,7 +110,7 @@ func (prefetcher *Prefetcher) PlanReadAhead(stream *Stream, file *pb.Inode, offs
 	memoryLimit, siteLimit := maxMemoryWindow, int64(0)
 	if site := file.Slices[len(file.Slices)-1].Extent.Site; site != prefetcher.config.Site { // The end of a file moves last.
 		var budget account
-		budget.setLink(prefetcher.source.GetLink(site))
+		budget.setLink(prefetcher.source.GetLink(site), 0)
 		memoryLimit, siteLimit = maxRemoteMemoryWindow, max(siteWindowStalls*budget.stallBytes, maxMemoryWindow)
 		if prefetcher.isBulk.Load() { // The window has the priority of a demand read.
 			memoryLimit = int(min(max(budget.stallBytes/bulkMemoryDivisor, minWindowStep), maxRemoteMemoryWindow))
