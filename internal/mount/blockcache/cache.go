@@ -41,7 +41,7 @@ type Source interface {
 	ReadRange(ctx context.Context, file uint64, extent *pb.Extent, offset uint32, length int, class pb.Class, consume func(position int, data []byte)) error
 	ReadExcerpt(ctx context.Context, file uint64, excerpt *pb.ExtentExcerpt, class pb.Class, consume func(data []byte)) error
 	// QueueRead returns at once, and calls finish once from another goroutine. promote reports that an application waits for the read.
-	QueueRead(ctx context.Context, file uint64, read *pb.ExtentRead, finish func(data []byte, err error)) (promote func())
+	QueueRead(ctx context.Context, file uint64, read *pb.ExtentRead, position int64, finish func(data []byte, err error)) (promote func())
 }
 
 // Cache is safe for concurrent use.

@@ -61,7 +61,7 @@ func (source *testSource) ReadExcerpt(ctx context.Context, file uint64, excerpt 
 	return nil
 }
 
-func (source *testSource) QueueRead(ctx context.Context, file uint64, read *pb.ExtentRead, finish func([]byte, error)) (promote func()) {
+func (source *testSource) QueueRead(ctx context.Context, file uint64, read *pb.ExtentRead, _ int64, finish func([]byte, error)) (promote func()) {
 	go func() {
 		data := make([]byte, extentrpc.GetReadLength(read))
 		if read.Excerpt != nil {

@@ -41,14 +41,14 @@ type stalledSource struct {
 	release chan struct{}
 }
 
-func (source stalledSource) QueueRead(ctx context.Context, file uint64, read *pb.ExtentRead, finish func([]byte, error)) (promote func()) {
+func (source stalledSource) QueueRead(ctx context.Context, file uint64, read *pb.ExtentRead, position int64, finish func([]byte, error)) (promote func()) {
 	promoted := make(chan struct{})
 	go func() {
 		select {
 		case <-source.release:
 		case <-promoted:
 		}
-		source.testSource.QueueRead(ctx, file, read, finish)
+		source.testSource.QueueRead(ctx, file, read, position, finish)
 	}()
 	return sync.OnceFunc(func() { close(promoted) })
 }

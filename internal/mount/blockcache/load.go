@@ -11,6 +11,9 @@ import (
 // LoadGroup fetches bytes of one file that are neither cached nor on their way, without a goroutine of its own.
 // The read that needs them reports a failure.
 type LoadGroup struct {
+	// QueuePosition is passed to Source.QueueRead.
+	QueuePosition int64
+
 	cache *Cache
 	file  uint64
 	// fetches has the done of each run that the group has added.
@@ -55,7 +58,7 @@ func (group *LoadGroup) queueRunsLocked(from origin, offset, end uint32, class p
 		if offset = added.end; isNew {
 			read := extentrpc.NewRead(added.extent, block.GetCoveringRange(added.offset, added.end-added.offset), class)
 			read.Excerpt, added.pool = added.excerpt, cache.loadFrames
-			added.promote = cache.source.QueueRead(cache.background, group.file, read, func(data []byte, err error) { cache.finishLoad(added, data, err) })
+			added.promote = cache.source.QueueRead(cache.background, group.file, read, group.QueuePosition, func(data []byte, err error) { cache.finishLoad(added, data, err) })
 			group.fetches = append(group.fetches, added.done)
 		}
 		added.dropReference()

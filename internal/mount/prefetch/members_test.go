@@ -94,3 +94,24 @@ func TestPagesOfAMemberWhoseLoadsFailAreRequestedOnceItIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestPagesOfALateMemberKeepTheirPositionInTheQueue(t *testing.T) {
+	t.Parallel()
+	sim := newModel(newFileSystem())
+	files := sim.startWholeFileReplay(2)
+	sim.plan.replays[0].members[files[0].Id].Slices = nil
+	var requested []*request
+	for range 2 {
+		for _, next := range sim.plan.planRequests(sim.now) {
+			if next.file != nil {
+				requested = append(requested, next)
+			} else {
+				sim.hasData[next.load.Fragments[0]] = true
+			}
+			sim.plan.finishRequest(next)
+		}
+	}
+	if len(requested) != 2 || requested[1].file.Id != files[0].Id || requested[1].queuePosition >= requested[0].queuePosition {
+		t.Errorf("got the requests %v, expected that of the first file last, with the lower position", requested)
+	}
+}

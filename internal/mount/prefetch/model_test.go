@@ -76,11 +76,12 @@ type model struct {
 	plan *planner
 	now  clock.Instant
 	// hasData has an element for each cached inode.
-	hasData   map[uint64]bool
-	blocks    map[blockID]*transfer
-	transfers []*transfer
-	wanBytes  int
-	isChanged bool
+	hasData       map[uint64]bool
+	blocks        map[blockID]*transfer
+	transfers     []*transfer
+	wanBytes      int
+	isChanged     bool
+	queuePosition int64
 	// With isAtBusySite, the site has everything, and the delays are those of its nodes. firstWANFetch is then the only one.
 	isAtBusySite  bool
 	firstWANFetch clock.Instant
@@ -125,6 +126,11 @@ func (sim *model) GetLastWANFetch() clock.Instant {
 		return sim.firstWANFetch
 	}
 	return sim.now
+}
+
+func (sim *model) ReserveQueuePosition(byteCount int64) int64 {
+	sim.queuePosition += byteCount
+	return sim.queuePosition
 }
 
 // GetProcess makes each hundred threads one process.

@@ -204,7 +204,7 @@ func (prefetcher *Prefetcher) runRequest(next *request) {
 	case next.load != nil:
 		next.wanBytes = source.LoadFragments(ctx, next.load, next.class)
 	case next.file != nil:
-		next.wanBytes = source.LoadRanges(ctx, RangeLoad{next.file, next.ranges, next.isForMount, next.isExact, next.isBulk}, next.class)
+		next.wanBytes = source.LoadRanges(ctx, RangeLoad{next.file, next.ranges, next.isForMount, next.isExact, next.isBulk, next.queuePosition}, next.class)
 	case next.scanned != nil:
 		next.references = scanReferences(source.ReadText(ctx, next.scanned))
 	default:

@@ -78,6 +78,8 @@ type replay struct {
 	isInMount  []bool
 	// finishedAt has, for each access, when its request ended, or 0.
 	finishedAt []clock.Instant
+	// queuePositions keeps the order of a recorded set's pages, which are requested in that of their members' arrival.
+	queuePositions []int64
 	// rewoundAt is the time of the last of rewindCount rewinds.
 	rewoundAt        clock.Instant
 	rewindCount      int
@@ -162,7 +164,7 @@ func (plan *planner) addReplay(key setKey, set *workingset.Set) *replay {
 func (running *replay) addAccesses(maxCount uint64) {
 	for _, access := range running.set.Accesses[len(running.isUsed):min(uint64(len(running.set.Accesses)), maxCount)] {
 		running.isUsed, running.isInMount, running.isLocated = append(running.isUsed, false), append(running.isInMount, false), append(running.isLocated, false)
-		running.finishedAt = append(running.finishedAt, 0)
+		running.finishedAt, running.queuePositions = append(running.finishedAt, 0), append(running.queuePositions, 0)
 		if member := access.Member; access.IsMember() {
 			state := &replayedMember{Member: member, site: fragment.GetHome(member.ID)}
 			running.members[member.ID], running.states[member] = state, state
@@ -345,7 +347,9 @@ func (plan *planner) admitAccesses(running *replay) {
 		if access.IsMember() && running.cursor >= running.memberCursor {
 			plan.admitMembers(running)
 		} else if !access.IsMember() && (!running.isUsed[running.cursor] || !running.hasRepeatedPages) {
-			running.waiting = append(running.waiting, running.cursor)
+			if running.waiting = append(running.waiting, running.cursor); running.follower == nil {
+				running.queuePositions[running.cursor] = plan.view.ReserveQueuePosition(getAccessCost(access))
+			}
 		}
 	}
 	plan.isRamping = plan.isRamping || isRamping && running.cursor < len(running.isUsed)
@@ -412,6 +416,7 @@ func (plan *planner) requestAccess(running *replay, index int, inode *pb.Inode, 
 	}
 	access := running.set.Accesses[index]
 	added := &request{file: inode, budget: budget, class: pb.Class_CLASS_PREFETCH, isReplayed: true, isExact: running.isExact() && running.follower == nil && index >= running.firstExactIndex}
+	added.queuePosition = running.queuePositions[index]
 	var byteCount int64
 	for start, end := range access.IterateRanges() {
 		if end = min(end, inode.Size); start < end {

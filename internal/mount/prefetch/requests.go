@@ -28,6 +28,7 @@ type request struct {
 	ranges []Range
 	// These are those of RangeLoad.
 	isForMount, isExact, isBulk bool
+	queuePosition               int64
 	directory                   uint64
 	workingSet                  *pb.StoredWorkingSet
 	scanned                     *pb.Inode

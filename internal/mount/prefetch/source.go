@@ -29,6 +29,8 @@ type RangeLoad struct {
 	IsExact bool
 	// IsBulk states that the ranges are likely to be read, but yield the link to those of other mounts.
 	IsBulk bool
+	// QueuePosition is a result of View.ReserveQueuePosition, or 0.
+	QueuePosition int64
 }
 
 // View is the planner's view of the mount. Its methods do not block.
@@ -44,6 +46,8 @@ type View interface {
 	GetLink(site uint32) *pb.LinkEstimate
 	// GetLastWANFetch returns the end of the mount's latest request that has made its site fetch from another one, or 0.
 	GetLastWANFetch() clock.Instant
+	// ReserveQueuePosition returns a position for byteCount in the mount's queue of reads, which passes those of all later calls.
+	ReserveQueuePosition(byteCount int64) int64
 	// GetProcess returns the process of thread and its parent, or zeros.
 	GetProcess(thread uint32) (process, parent uint32)
 }

@@ -100,6 +100,10 @@ func (source prefetchSource) GetLastWANFetch() clock.Instant {
 	return source.volume.session.GetLastWANFetch()
 }
 
+func (source prefetchSource) ReserveQueuePosition(byteCount int64) int64 {
+	return source.volume.config.Connection.GetExtentClient().ReserveQueuePosition(byteCount)
+}
+
 func (source prefetchSource) GetProcess(thread uint32) (process, parent uint32) {
 	if getProcess := source.volume.config.GetProcess; getProcess != nil && thread != 0 {
 		return getProcess(thread)

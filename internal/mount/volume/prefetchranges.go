@@ -27,6 +27,7 @@ func (source prefetchSource) LoadRanges(ctx context.Context, load prefetch.Range
 	excerpts, wholeBlocks := listRangeReads(load)
 	if load.IsForMount {
 		loads := source.volume.blocks.NewLoadGroup(load.File.Id)
+		loads.QueuePosition = load.QueuePosition
 		for _, excerpt := range excerpts {
 			loads.AddExcerpt(excerpt, source.getReadClass(load, excerpt.Source, class))
 		}

@@ -42,8 +42,8 @@ func (source extentSource) ReadExcerpt(ctx context.Context, file uint64, excerpt
 	return source.volume.config.Connection.GetExtentClient().ReadExcerpt(source.getContext(ctx, file, excerpt.Source), excerpt, class, consume)
 }
 
-func (source extentSource) QueueRead(ctx context.Context, file uint64, read *pb.ExtentRead, finish func([]byte, error)) (promote func()) {
-	return source.volume.config.Connection.GetExtentClient().QueueRead(source.getContext(ctx, file, read.Extent), read, finish)
+func (source extentSource) QueueRead(ctx context.Context, file uint64, read *pb.ExtentRead, position int64, finish func([]byte, error)) (promote func()) {
+	return source.volume.config.Connection.GetExtentClient().QueueRead(source.getContext(ctx, file, read.Extent), read, position, finish)
 }
 
 func (source extentSource) getContext(ctx context.Context, file uint64, extent *pb.Extent) context.Context {

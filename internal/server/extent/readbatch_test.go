@@ -57,7 +57,7 @@ func (site *testSite) newBatchingClient() *extentclient.Client {
 func queueReads(ctx context.Context, client *extentclient.Client, reads []testRead) (failures error) {
 	results := make(chan error, len(reads))
 	for _, next := range reads {
-		client.QueueRead(ctx, next.read, func(data []byte, err error) {
+		client.QueueRead(ctx, next.read, 0, func(data []byte, err error) {
 			if err == nil && !bytes.Equal(data, next.data) {
 				err = fmt.Errorf("the bytes of %v differ", next.read)
 			}

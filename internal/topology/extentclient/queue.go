@@ -27,7 +27,7 @@ type queuedRead struct {
 	ctx    context.Context
 	read   *pb.ExtentRead
 	finish func(data []byte, err error)
-	// position is the sum of the bytes of all earlier reads.
+	// position is the sum of the bytes of all reads that are needed earlier.
 	position   int64
 	isFinished atomic.Bool
 
@@ -66,14 +66,25 @@ type readQueue struct {
 	isDispatchScheduled, isMonitored bool
 }
 
+// ReserveQueuePosition returns a position for reads of byteCount that will be queued later, but are needed before all further ones.
+func (client *Client) ReserveQueuePosition(byteCount int64) int64 {
+	client.queue.mutex.Lock()
+	defer client.queue.mutex.Unlock()
+	client.queue.position += byteCount
+	return client.queue.position
+}
+
 // QueueRead returns at once, and calls finish once from another goroutine. data is valid only during that call.
 // read must be valid, and nobody may modify it. promote reports that an application waits for it.
-func (client *Client) QueueRead(ctx context.Context, read *pb.ExtentRead, finish func(data []byte, err error)) (promote func()) {
+// position is a result of ReserveQueuePosition, or 0 for the end of the queue.
+func (client *Client) QueueRead(ctx context.Context, read *pb.ExtentRead, position int64, finish func(data []byte, err error)) (promote func()) {
 	queue, added := &client.queue, &queuedRead{ctx: ctx, read: read, finish: finish}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	added.position = queue.position
-	queue.position += extentrpc.GetReadLength(read)
+	if added.position = position; position == 0 {
+		queue.position += extentrpc.GetReadLength(read)
+		added.position = queue.position
+	}
 	if queue.enqueueLocked(added); !queue.isDispatchScheduled {
 		queue.isDispatchScheduled = true
 		go queue.dispatchSoon()

@@ -151,7 +151,7 @@ func replayReads(t *testing.T, client *Client, readCount int) {
 	for index := range readCount {
 		window <- struct{}{}
 		reads.Add(1)
-		client.QueueRead(t.Context(), newModelRead(index), func(_ []byte, err error) {
+		client.QueueRead(t.Context(), newModelRead(index), 0, func(_ []byte, err error) {
 			if <-window; err != nil {
 				t.Error(err)
 			}
@@ -266,7 +266,7 @@ func TestPromotedReadPassesTheQueue(t *testing.T) {
 		var reads sync.WaitGroup
 		for index := range finishTimes {
 			reads.Add(1)
-			promote = client.QueueRead(t.Context(), newModelRead(index), func([]byte, error) {
+			promote = client.QueueRead(t.Context(), newModelRead(index), 0, func([]byte, error) {
 				finishTimes[index] = time.Now()
 				reads.Done()
 			})
@@ -309,7 +309,7 @@ func TestPromotedReadsAreRefusedInTime(t *testing.T) {
 		client.config.LAN = cutSite{site, cutTime}
 		results, promotions := make(chan error, readCount), make([]func(), readCount)
 		for index := range promotions {
-			promotions[index] = client.QueueRead(t.Context(), newModelRead(index), func(_ []byte, err error) { results <- err })
+			promotions[index] = client.QueueRead(t.Context(), newModelRead(index), 0, func(_ []byte, err error) { results <- err })
 		}
 		time.Sleep(time.Until(cutTime))
 		for _, promote := range promotions {
@@ -325,5 +325,28 @@ func TestPromotedReadsAreRefusedInTime(t *testing.T) {
 			t.Errorf("%d reads were refused within %v, expected most of %d within 4.5 s", refusalCount, duration, readCount)
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestReadWithAReservedPositionPassesLaterReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount = 3000 // The first 320 fill the nodes' windows.
+		site := newModelSite(10 << 20)
+		for index := range readCount + 1 {
+			site.readCounts[[2]uint64{uint64(site.getFirstNode(newModelRead(index).Extent)), uint64(index)}] = modelPopularRead
+		}
+		client, finished := site.newClient(), make(chan int, readCount+1)
+		position := client.ReserveQueuePosition(modelReadLength)
+		for index := range readCount {
+			client.QueueRead(t.Context(), newModelRead(index), 0, func([]byte, error) { finished <- index })
+		}
+		synctest.Wait()
+		client.QueueRead(t.Context(), newModelRead(readCount), position, func([]byte, error) { finished <- readCount })
+		for rank := range readCount + 1 {
+			if <-finished == readCount && rank > readCount/4 {
+				t.Errorf("the read has ended after %d of the %d others, expected at most a quarter", rank, readCount)
+			}
+		}
+		time.Sleep(time.Minute) // The monitor ends.
 	})
 }
