@@ -1,6 +1,11 @@
 package prefetch
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
 
 // The duration of a miss does not tell the WAN from a busy node. Only the first requester of a transfer learns that it crossed
 // the WAN, so one mount of a site guesses for all that read the same files. See journal/false-stalls.md.
@@ -14,6 +19,8 @@ const (
 	overloadPauseFactor    = 4
 	// A guess that the site answers costs no WAN credit, but the time of its nodes. The credit ends after maxSiteHitCount such Loads in a row.
 	maxSiteHitCount = 64
+	// A directory can miss once for its attributes and once for its names.
+	maxDirectoryMissCount = 2
 )
 
 // isWANStall takes an access that has missed.
@@ -34,7 +41,7 @@ func (plan *planner) detectOverload(missed *Access) {
 func (plan *planner) creditMiss(missed *Access) *account {
 	if !missed.isWANStall {
 		// A set that is on its way probably has what the guesses would name.
-		if !plan.forgiveMiss(missed.MissedAt) && plan.awaitedAsk == nil && plan.now >= plan.overloadedUntil {
+		if !plan.isRepeatedMiss(missed) && !plan.forgiveMiss(missed.MissedAt) && plan.awaitedAsk == nil && plan.now >= plan.overloadedUntil {
 			plan.accounts[plan.site].recordStall(missed.MissedAt, missed.time)
 		}
 		return plan.accounts[plan.site]
@@ -45,6 +52,18 @@ func (plan *planner) creditMiss(missed *Access) *account {
 		stalled.recordStall(missed.MissedAt, missed.time)
 	}
 	return stalled
+}
+
+// isRepeatedMiss records a miss of a directory, and reports whether that has had maxDirectoryMissCount. It then changes or has no lease,
+// as a farm's output directory, so no guess would have helped.
+func (plan *planner) isRepeatedMiss(missed *Access) bool {
+	id := cmp.Or(missed.Inode.GetId(), missed.Directory)
+	if !fragment.IsDirectory(id) {
+		return false
+	}
+	dir := plan.getDirectory(id, 0)
+	dir.missCount++
+	return dir.missCount > maxDirectoryMissCount
 }
 
 // observeGuessedLoad takes the end of a Load on WAN credit.

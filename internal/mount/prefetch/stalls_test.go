@@ -3,6 +3,10 @@ package prefetch
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 func TestBusySiteCausesFewGuesses(t *testing.T) {
@@ -36,7 +40,8 @@ func TestShortMissesEarnNoCreditBeforeASetOrWhileItIsAccurate(t *testing.T) {
 	sim := newModel(newFileSystem())
 	hasCreditAfter := func(missCount int) bool {
 		for range missCount {
-			sim.plan.observeAccess(&Access{Kind: KindLookup, Directory: sim.ids["."], MissedSite: ownSite, MissedAt: sim.now.Add(-tick), time: sim.now})
+			file := sim.inodes[sim.addFile("other/file", 1)]
+			sim.plan.observeAccess(&Access{Kind: KindLookup, Inode: file, MissedSite: ownSite, MissedAt: sim.now.Add(-tick), time: sim.now})
 		}
 		return sim.plan.accounts[ownSite].hasCredit()
 	}
@@ -49,5 +54,32 @@ func TestShortMissesEarnNoCreditBeforeASetOrWhileItIsAccurate(t *testing.T) {
 	}
 	if !hasCreditAfter(1) {
 		t.Errorf("miss %d beside a replay has earned no credit", forgivenMissCount+1)
+	}
+}
+
+func TestQueuesOfABusySiteDoNotRaiseTheRoundTrip(t *testing.T) {
+	t.Parallel()
+	var budget account
+	now := clock.Instant(time.Hour)
+	for index, step := range []struct{ delay, estimate, expected time.Duration }{
+		{0, 0, lanRoundTrip}, {0, 2 * roundTrip, 2 * roundTrip}, {tick, roundTrip, roundTrip}, {minRoundTripLifetime, 6 * roundTrip, roundTrip}, {tick, 2 * roundTrip, 2 * roundTrip},
+	} {
+		now = now.Add(step.delay)
+		if budget.setLink(&pb.LinkEstimate{RoundTripNs: int64(step.estimate)}, now); budget.roundTrip != step.expected {
+			t.Errorf("step %d: the round trip is %v, expected %v", index, budget.roundTrip, step.expected)
+		}
+	}
+}
+
+func TestRepeatedMissesOfADirectoryEarnNoCredit(t *testing.T) {
+	t.Parallel()
+	sim := newModel(newFileSystem())
+	directory := sim.addFile("renders", -1)
+	for index := range 2 * maxDirectoryMissCount {
+		sim.plan.clearCredit()
+		sim.plan.observeAccess(&Access{Kind: KindLookup, Directory: directory, MissedSite: ownSite, MissedAt: sim.now.Add(-tick), time: sim.now})
+		if hasCredit := sim.plan.accounts[ownSite].hasCredit(); hasCredit != (index < maxDirectoryMissCount) {
+			t.Errorf("after miss %d, hasCredit returned %t", index, hasCredit)
+		}
 	}
 }

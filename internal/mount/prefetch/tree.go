@@ -63,6 +63,8 @@ type directory struct {
 	isPruned      bool
 	// sequences has the files by the pattern of their names, once one of them has been opened.
 	sequences map[string]*sequence
+	// missCount counts its misses that were no WAN stalls.
+	missCount int
 	// lastOpened waits for the listing.
 	lastOpened *file
 }
