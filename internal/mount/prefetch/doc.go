@@ -18,5 +18,5 @@
 //   - Nothing is requested once the applications stop using new data.
 //   - The planner does no I/O and takes time as a parameter. One goroutine of Prefetcher runs it.
 //
-// journal/working-sets.md, handover-round-trips.md and text-references.md have the measurements.
+// journal/working-sets.md, handover-round-trips.md, text-references.md, false-stalls.md and replay-requests.md have the measurements.
 package prefetch
