@@ -67,7 +67,11 @@ The slow node sent 82 MB and the others 570 to 1,100, and a client waited 0.13 s
 (b) That node was also degraded during this run, and not during the other.
 
 **1,000 clients** that only read 4,000 excerpts of 56 MB cost ten nodes on eight cores 0.195 s each, with their handshakes. The extent handlers were 8% of the profile, encrypting and sending 31%, and handshakes 15%.
-The nodes' bytes were within 10% of their mean. That has a tenth of the farm's cores for the nodes, and 250 clients in one process. Connections timed out, and 0.1% of the reads were refused, or 0.9% beside a slow node. Which side was starved was not traced.
+The nodes' bytes were within 10% of their mean. That is a tenth of the farm's cores for the nodes.
+
+In that overload, 0.1 to 0.9% of the reads were refused. I first blamed the 250 clients in each process, but 20 per process still had 10,569 refusals beside a slow node.
+The cause was the handshake of a lane, which is dialled at its first use: after 2 s in a node's queue the lane counted as down, although the node answered on the control connection.
+Reads now use that connection meanwhile. Two runs then had no refusal, and the last client took 20.4 s, or 22.2 s beside the slow node. Puts have no such fallback, because they can stop the reading of their connection.
 
 ## Costs
 

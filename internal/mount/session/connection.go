@@ -140,7 +140,16 @@ func (connection *Connection) CallNode(ctx context.Context, node uint32, lane tr
 	if lane > extentrpc.LaneFirstStripe && len(connection.GetConfig().GetSite(connection.identity.Site).Nodes) >= minUnstripedNodeCount {
 		lane = extentrpc.LaneFirstStripe
 	}
-	return connection.getPeer(node, lane).Call(ctx, transport.ServiceExtent, request...)
+	peer := connection.getPeer(node, lane)
+	// A put could exhaust the node's request budget, which stops all messages of its connection.
+	if lane == extentrpc.LaneWrite {
+		return peer.Call(ctx, transport.ServiceExtent, request...)
+	}
+	conn, err := peer.ConnectWithFallback(ctx, connection.getPeer(node, transport.LaneControl))
+	if err != nil {
+		return nil, err
+	}
+	return conn.Call(ctx, transport.ServiceExtent, request...)
 }
 
 func (connection *Connection) getPeer(node uint32, lane transport.Lane) *transport.Peer {
