@@ -9,7 +9,6 @@ Independent testers and developers (models) saw or read these while they worked 
 | Core | `TestPromisesHoldUnderLoadAndFaults` had six calls of 11 to 12 s while four heavy tests shared four cores. | Once |
 | Core | Just after a heal, a read succeeded, and the unlock that followed was refused for 4 s of silence. `TestLockQueryEndsTheLockOfASilentMount` failed so in its cleanup, and now waits for a lock first. The cause is inferred. | Once under load; 0 of 24 repetitions, also of e8c9515e |
 | Core | `TestSustainedChangesTakeOverTheirTreeWithItsExtents` timed out at a load average of 68, as it has before. | Once |
-| Security | A cluster restore readmits an evicted certificate. | Seen |
 | Disks | Up to 200 MB per node stayed allocated 50 s after all files were deleted, after faults. | Seen |
 | Disks | One corrupt voter and one that is down may end a catch-up. Stalls of 10 s on all replicas at once may fail reads. | Reading |
 | Disks | `node drain` just after `node add` can fail with "add a node first". A site that gives `ENOSPC` shows "healthy". | Seen |
@@ -17,7 +16,6 @@ Independent testers and developers (models) saw or read these while they worked 
 | Trash | A seal before `upgrade finalize` still hides earlier entries. `site remove` prints `directory:2.2.1/big` below removed directories. | Seen |
 | Backup | `restore` does not warn of a partial snapshot. After a backward clock step, snapshot names may sort wrongly. | Reading |
 | Backup | `site remove` omits an unlinked file that only `O_PATH` holds. | Twice |
-| Commands | A symbolic link below a covered working directory made a command remove the wrong file. `RemoveSealed` of a symbolic link deletes its target. | Once each |
 | Commands | A remote `chmod -R` gives `EBUSY` while frames are moved into the tree. After `seal .`, `unseal .` gives `ENOENT`, unlike e8c9515e. `nosymfollow` is ignored. `chmod -R FILE/` succeeds. Bind mounts of remotely renamed directories give `ESTALE`. | Seen |
 | Quotas | A Go client at another site grew files in a full tree, perhaps within the documented lag. | Once |
 | Mount | A takeover seems not to pass on the count of pages. A checkpoint that loses its locks may corrupt its database. | Reading |
@@ -34,7 +32,7 @@ A second model reviewed each changed test.
 
 | Test | What it no longer covers |
 |---|---|
-| `TestQuotaHoldsAtAllSitesAndLosesNothingSaved` | That a refused overwrite keeps the old content: a truncation now works at a quota (860). |
+| `TestQuotaHoldsAtAllSitesAndLosesNothingSaved` | That a refused overwrite keeps the old content (860). `TestRefusedOverwriteKeepsTheOldContent` now covers that. |
 | The simulation's model of scheduled snapshots | It accepts any listed omission, and skips the guard of the top directory. |
 | The simulation's crashed mounts | They count as evicted, except in `TestRandomSilentMountsKeepHeldOrphans`. |
 | `mountsim`'s new workload `creations` | It permits an early end of file in a page fault without a bound (12 of 5,000 runs have one). |

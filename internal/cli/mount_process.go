@@ -118,7 +118,7 @@ func (process *mountProcess) getVolumeConfig(attached *fusefs.Mount) volume.Conf
 	return volume.Config{
 		Connection: process.connection, MountPoint: process.mountPoint, MountRoot: attached.GetRoot(), Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses,
 		ListReferenced: attached.ListReferenced, GetProcess: fusefs.GetProcess, NameCache: attached.GetNameCache(), WriteBackPages: attached.WriteBackPages,
-		Mappings: attached.GetMappings(),
+		Mappings: attached.GetMappings(), HasCachedReads: process.hasCachedReads,
 		FindPath: func(id uint64) (string, bool) { // The volume caches no ancestor of --subdir, and after a takeover none of a working directory.
 			path, isKnown := attached.FindKernelPath(id)
 			return filepath.Join(process.subdirectoryPath, path), isKnown

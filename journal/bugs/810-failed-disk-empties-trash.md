@@ -13,4 +13,4 @@
 **A second cause.** `finds/storage/failed_disk_discards_full_trash --two-disks` still lost 1 of 49 entries in one of four runs. The log showed a healthy node that lacked 2.5 MB: the planner's copies for the offline disks
 may leave 10% available, and a node discards below 12%. While a disk may return, those copies now leave 16% on a node with that much trash (`TestCopiesForAnOfflineDiskStopShortOfTheDiscards`).
 With only that, one of six runs lost 5 entries. The failed node had repaired the second disk's replicas onto the first, which had returned, and so no longer counted that disk as awaited. It now does while it is offline
-(`TestNodeAwaitsAnOfflineDiskWhoseReplicasItHasRepaired`). A group that is far larger than its estimate can still cross that margin. On a fuller site, the third replica of a few more groups waits for the disk, or for `replacement_timeout`.
+(`TestNodeAwaitsAnOfflineDiskWhoseReplicasItHasRepaired`). Eight runs with both changes lost nothing. A group that is far larger than its estimate can still cross that margin. On a fuller site, the third replica of a few more groups waits for the disk, or for `replacement_timeout`.

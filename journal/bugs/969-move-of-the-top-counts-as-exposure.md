@@ -10,3 +10,4 @@ The directory of a name that the caller gave was not compared at all.
 **Tests.** `TestTrash/merging`.
 
 **Cost.** 10 bytes in each directory that has moved. Until format 5 is active, a move of the top counts as a change of its permissions.
+No row of format 4 tells the two apart, and a new program cannot add one there without diverging from older replicas. So until then the restore leaves those names out, and says so.

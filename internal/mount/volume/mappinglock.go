@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"syscall"
@@ -191,6 +192,9 @@ func (file *inodeState) hasOnlyOwnChanges(oldVersion, newVersion uint64) bool {
 // verifyPageRead follows a read of inode that fills pages. The kernel serves those to every mapping without a request, so it fails
 // while any handle that has read pages of the file relies on a lost mappingLock.
 func (handle *Handle) verifyPageRead(inode *pb.Inode) error {
+	if handle.volume.config.HasCachedReads {
+		handle.state.addCachedLockHolders()
+	}
 	for reader := range handle.state.pageReaders.Range {
 		if err := reader.(*Handle).verifyMappingLocks(inode); err != nil {
 			return err
@@ -199,6 +203,47 @@ func (handle *Handle) verifyPageRead(inode *pb.Inode) error {
 	handle.state.pageReaders.LoadOrStore(handle, nil)
 	handle.recordMapping(inode)
 	return nil
+}
+
+// addCachedLockHolders adds to pageReaders the read-only handles through which a process has locked file. They read the pages
+// that others have filled, so they may never send a READ.
+func (file *inodeState) addCachedLockHolders() {
+	table := file.locks.Load()
+	if table == nil {
+		return
+	}
+	table.confirmed.mutex.Lock()
+	dependents := slices.Collect(maps.Keys(table.confirmed.dependents))
+	table.confirmed.mutex.Unlock()
+	for _, dependent := range dependents {
+		if handle := dependent.handle; !isWritable(handle.flags) && dependent.owner == (lockOwner{id: dependent.owner.id}) {
+			handle.recordMappingLocks(dependent.owner.id)
+			if file.pageReaders.Store(handle, nil); handle.isReleased.Load() { // Its Release may have passed the removal.
+				file.pageReaders.Delete(handle)
+			}
+		}
+	}
+}
+
+// exportMappingLocks completes the result of exportState.
+func (handle *Handle) exportMappingLocks(exported *pb.VolumeHandle) {
+	_, exported.HasReadPages = handle.state.pageReaders.Load(handle)
+	for key, version := range handle.mappingLocks.Range {
+		lock := key.(mappingLock)
+		exported.MappingLocks = append(exported.MappingLocks, &pb.MappingLock{File: lock.file.id, Owner: lock.owner, FirstUnverifiedVersion: version.(uint64)})
+	}
+}
+
+// importMappingLocks follows the import of all files. It leaves out the locks on those that are closed.
+func (handle *Handle) importMappingLocks(exported *pb.VolumeHandle) {
+	if exported.HasReadPages {
+		handle.state.pageReaders.Store(handle, nil)
+	}
+	for _, lock := range exported.MappingLocks {
+		if file := handle.volume.states.findState(lock.File); file.id == lock.File {
+			handle.mappingLocks.Store(mappingLock{file, lock.Owner}, lock.FirstUnverifiedVersion)
+		}
+	}
 }
 
 // verifyChange is verifyMappingLocks for a change of the buffer. A write-back can have the stores of any process. That through

@@ -69,3 +69,28 @@ func TestAccessIgnoresLockedMappingsOfOtherDirectories(t *testing.T) {
 		t.Error("the created handle has recorded a lock of another directory")
 	}
 }
+
+func TestLostMappingLockRefusesPagesThatACachedLockHolderWouldRead(t *testing.T) {
+	_, own := startOneSite(t)
+	own.config.HasCachedReads = true
+	index, unrelated := own.createAndOpen(fragment.RootID, "index"), own.createAndOpen(fragment.RootID, "data")
+	holder := own.openFile(unrelated.GetFile(), syscall.O_RDONLY)
+	requireErrno(t, holder.SetLock(t.Context(), newByteLock(mappingOwner, 0, pb.LockType_LOCK_TYPE_SHARED), false), 0)
+	mapAndLock(t, index)
+	own.reportLockLoss(index.state, lockCondition{isExclusive: true})
+	requireErrno(t, readPage(t, unrelated), syscall.EIO)
+	requireErrno(t, holder.Release(t.Context()), 0)
+	requireErrno(t, readPage(t, unrelated), 0)
+}
+
+func TestLostMappingLockRefusesPageReadsAfterATakeover(t *testing.T) {
+	cluster, _ := startOneSite(t)
+	run := startInheritedRun(t, cluster, "data")
+	index, holder := run.createAndOpen(fragment.RootID, "index"), run.openFile(run.file, syscall.O_RDWR)
+	mapAndLock(t, index)
+	requireErrno(t, errors.Join(holder.CheckLockOwner(mappingOwner), readPage(t, holder)), 0)
+	run.handles = []*Handle{holder, index}
+	run.takeOver()
+	run.reportLockLoss(run.states.findState(index.GetFile()), lockCondition{isExclusive: true})
+	requireErrno(t, readPage(t, run.openFile(run.file, syscall.O_RDWR)), syscall.EIO)
+}

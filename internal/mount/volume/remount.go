@@ -154,6 +154,7 @@ func (handle *Handle) exportState() *pb.VolumeHandle {
 		HasRefusedClose: handle.hasRefusedClose.Load(), HasReportedFailure: handle.hasReportedFailure.Load(),
 		LockLoss: handle.lockLoss.Load().exportState(), LockLossCount: handle.lockLossCount,
 	}
+	handle.exportMappingLocks(exported)
 	if loss, isUnreported := handle.volume.unreportedLosses.Load(handle); isUnreported {
 		exported.UnreportedLoss = ExportError(new(loss.(error)))
 	}
@@ -259,6 +260,11 @@ func Inherit(config Config, state *pb.VolumeState) (*Volume, map[HandleKey]*Hand
 			handles[HandleKey{file.Id, exported.Number}] = volume.importHandle(file.Id, exported)
 		}
 		volume.importFile(file)
+	}
+	for _, file := range state.Files {
+		for _, exported := range file.Handles {
+			handles[HandleKey{file.Id, exported.Number}].importMappingLocks(exported)
+		}
 	}
 	return volume, handles
 }

@@ -60,6 +60,8 @@ type Config struct {
 	Mappings Mappings
 	// ListReferenced returns those of orphans that the application refers to without a handle.
 	ListReferenced func(orphans []uint64) []uint64
+	// HasCachedReads states that the kernel serves read-only handles from the pages of their file.
+	HasCachedReads bool
 	// FindPath is that of holder.Session.
 	FindPath func(id uint64) (path string, isKnown bool)
 	// GetProcess returns the process of a thread of prefetch.WithThread and its parent, or zeros.

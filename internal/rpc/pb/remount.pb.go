@@ -2108,6 +2108,9 @@ type VolumeHandle struct {
 	// Only owner and is_flock of these are set. The owners of held_locks have last locked through the handle.
 	HeldLocks     []*Lock `protobuf:"bytes,12,rep,name=held_locks,json=heldLocks,proto3" json:"held_locks,omitempty"`
 	RequiredLocks []*Lock `protobuf:"bytes,13,rep,name=required_locks,json=requiredLocks,proto3" json:"required_locks,omitempty"`
+	// has_read_pages states that the kernel may serve pages of the file to the handle's process.
+	HasReadPages  bool           `protobuf:"varint,14,opt,name=has_read_pages,json=hasReadPages,proto3" json:"has_read_pages,omitempty"`
+	MappingLocks  []*MappingLock `protobuf:"bytes,15,rep,name=mapping_locks,json=mappingLocks,proto3" json:"mapping_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2231,6 +2234,81 @@ func (x *VolumeHandle) GetRequiredLocks() []*Lock {
 		return x.RequiredLocks
 	}
 	return nil
+}
+
+func (x *VolumeHandle) GetHasReadPages() bool {
+	if x != nil {
+		return x.HasReadPages
+	}
+	return false
+}
+
+func (x *VolumeHandle) GetMappingLocks() []*MappingLock {
+	if x != nil {
+		return x.MappingLocks
+	}
+	return nil
+}
+
+// MappingLock stands for the locks of owner on a mapped file, on which a handle of another file relies from a data_version of that on.
+type MappingLock struct {
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	File                   uint64                 `protobuf:"fixed64,1,opt,name=file,proto3" json:"file,omitempty"`
+	Owner                  uint64                 `protobuf:"fixed64,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	FirstUnverifiedVersion uint64                 `protobuf:"varint,3,opt,name=first_unverified_version,json=firstUnverifiedVersion,proto3" json:"first_unverified_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *MappingLock) Reset() {
+	*x = MappingLock{}
+	mi := &file_remount_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MappingLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MappingLock) ProtoMessage() {}
+
+func (x *MappingLock) ProtoReflect() protoreflect.Message {
+	mi := &file_remount_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MappingLock.ProtoReflect.Descriptor instead.
+func (*MappingLock) Descriptor() ([]byte, []int) {
+	return file_remount_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *MappingLock) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *MappingLock) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *MappingLock) GetFirstUnverifiedVersion() uint64 {
+	if x != nil {
+		return x.FirstUnverifiedVersion
+	}
+	return 0
 }
 
 var File_remount_proto protoreflect.FileDescriptor
@@ -2469,7 +2547,7 @@ const file_remount_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\"\n" +
 	"\x05locks\x18\x02 \x03(\v2\f.roamfs.LockR\x05locks\x12\x1d\n" +
 	"\n" +
-	"was_mapped\x18\x03 \x01(\bR\twasMapped\"\xc2\x04\n" +
+	"was_mapped\x18\x03 \x01(\bR\twasMapped\"\xa2\x05\n" +
 	"\fVolumeHandle\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12+\n" +
 	"\x06caller\x18\x02 \x01(\v2\x13.roamfs.CredentialsR\x06caller\x12\x14\n" +
@@ -2485,7 +2563,13 @@ const file_remount_proto_rawDesc = "" +
 	"\x17has_relied_on_lost_lock\x18\v \x01(\bR\x13hasReliedOnLostLock\x12+\n" +
 	"\n" +
 	"held_locks\x18\f \x03(\v2\f.roamfs.LockR\theldLocks\x123\n" +
-	"\x0erequired_locks\x18\r \x03(\v2\f.roamfs.LockR\rrequiredLocksB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	"\x0erequired_locks\x18\r \x03(\v2\f.roamfs.LockR\rrequiredLocks\x12$\n" +
+	"\x0ehas_read_pages\x18\x0e \x01(\bR\fhasReadPages\x128\n" +
+	"\rmapping_locks\x18\x0f \x03(\v2\x13.roamfs.MappingLockR\fmappingLocks\"q\n" +
+	"\vMappingLock\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x06R\x04file\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\x06R\x05owner\x128\n" +
+	"\x18first_unverified_version\x18\x03 \x01(\x04R\x16firstUnverifiedVersionB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_remount_proto_rawDescOnce sync.Once
@@ -2499,7 +2583,7 @@ func file_remount_proto_rawDescGZIP() []byte {
 	return file_remount_proto_rawDescData
 }
 
-var file_remount_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_remount_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_remount_proto_goTypes = []any{
 	(*RemountOffer)(nil),     // 0: roamfs.RemountOffer
 	(*DeviceSettings)(nil),   // 1: roamfs.DeviceSettings
@@ -2525,17 +2609,18 @@ var file_remount_proto_goTypes = []any{
 	(*HandleLoss)(nil),       // 21: roamfs.HandleLoss
 	(*LockLoss)(nil),         // 22: roamfs.LockLoss
 	(*VolumeHandle)(nil),     // 23: roamfs.VolumeHandle
-	nil,                      // 24: roamfs.RemountOffer.SettingsEntry
-	nil,                      // 25: roamfs.FileSystemState.JournalRefusalsEntry
-	nil,                      // 26: roamfs.RepositoryUser.IsRefusedEntry
-	nil,                      // 27: roamfs.VolumeState.WriteLossesEntry
-	nil,                      // 28: roamfs.VolumeFile.LostOwnersEntry
-	(*Entry)(nil),            // 29: roamfs.Entry
-	(*Lock)(nil),             // 30: roamfs.Lock
-	(*Credentials)(nil),      // 31: roamfs.Credentials
+	(*MappingLock)(nil),      // 24: roamfs.MappingLock
+	nil,                      // 25: roamfs.RemountOffer.SettingsEntry
+	nil,                      // 26: roamfs.FileSystemState.JournalRefusalsEntry
+	nil,                      // 27: roamfs.RepositoryUser.IsRefusedEntry
+	nil,                      // 28: roamfs.VolumeState.WriteLossesEntry
+	nil,                      // 29: roamfs.VolumeFile.LostOwnersEntry
+	(*Entry)(nil),            // 30: roamfs.Entry
+	(*Lock)(nil),             // 31: roamfs.Lock
+	(*Credentials)(nil),      // 32: roamfs.Credentials
 }
 var file_remount_proto_depIdxs = []int32{
-	24, // 0: roamfs.RemountOffer.settings:type_name -> roamfs.RemountOffer.SettingsEntry
+	25, // 0: roamfs.RemountOffer.settings:type_name -> roamfs.RemountOffer.SettingsEntry
 	1,  // 1: roamfs.RemountOffer.device:type_name -> roamfs.DeviceSettings
 	3,  // 2: roamfs.MountState.requests:type_name -> roamfs.PostponedRequest
 	8,  // 3: roamfs.MountState.file_system:type_name -> roamfs.FileSystemState
@@ -2547,15 +2632,15 @@ var file_remount_proto_depIdxs = []int32{
 	11, // 9: roamfs.FileSystemState.directories:type_name -> roamfs.OpenDirectory
 	12, // 10: roamfs.FileSystemState.retries:type_name -> roamfs.ThreadRetry
 	13, // 11: roamfs.FileSystemState.required_children:type_name -> roamfs.RequiredChild
-	25, // 12: roamfs.FileSystemState.journal_refusals:type_name -> roamfs.FileSystemState.JournalRefusalsEntry
+	26, // 12: roamfs.FileSystemState.journal_refusals:type_name -> roamfs.FileSystemState.JournalRefusalsEntry
 	14, // 13: roamfs.FileSystemState.repository_users:type_name -> roamfs.RepositoryUser
 	15, // 14: roamfs.OpenFile.unreported_error:type_name -> roamfs.PendingError
 	10, // 15: roamfs.OpenFile.database_locks:type_name -> roamfs.DatabaseLock
-	29, // 16: roamfs.OpenDirectory.entries:type_name -> roamfs.Entry
-	26, // 17: roamfs.RepositoryUser.is_refused:type_name -> roamfs.RepositoryUser.IsRefusedEntry
+	30, // 16: roamfs.OpenDirectory.entries:type_name -> roamfs.Entry
+	27, // 17: roamfs.RepositoryUser.is_refused:type_name -> roamfs.RepositoryUser.IsRefusedEntry
 	18, // 18: roamfs.VolumeState.session:type_name -> roamfs.SessionState
 	20, // 19: roamfs.VolumeState.files:type_name -> roamfs.VolumeFile
-	27, // 20: roamfs.VolumeState.write_losses:type_name -> roamfs.VolumeState.WriteLossesEntry
+	28, // 20: roamfs.VolumeState.write_losses:type_name -> roamfs.VolumeState.WriteLossesEntry
 	19, // 21: roamfs.VolumeState.lost_creates:type_name -> roamfs.LossRecord
 	19, // 22: roamfs.VolumeState.lost_writes:type_name -> roamfs.LossRecord
 	17, // 23: roamfs.VolumeState.released_losses:type_name -> roamfs.ReleasedLoss
@@ -2563,23 +2648,24 @@ var file_remount_proto_depIdxs = []int32{
 	23, // 25: roamfs.VolumeFile.handles:type_name -> roamfs.VolumeHandle
 	21, // 26: roamfs.VolumeFile.store_loss:type_name -> roamfs.HandleLoss
 	21, // 27: roamfs.VolumeFile.reported_loss:type_name -> roamfs.HandleLoss
-	30, // 28: roamfs.VolumeFile.locks:type_name -> roamfs.Lock
-	28, // 29: roamfs.VolumeFile.lost_owners:type_name -> roamfs.VolumeFile.LostOwnersEntry
+	31, // 28: roamfs.VolumeFile.locks:type_name -> roamfs.Lock
+	29, // 29: roamfs.VolumeFile.lost_owners:type_name -> roamfs.VolumeFile.LostOwnersEntry
 	15, // 30: roamfs.HandleLoss.cause:type_name -> roamfs.PendingError
-	30, // 31: roamfs.LockLoss.locks:type_name -> roamfs.Lock
-	31, // 32: roamfs.VolumeHandle.caller:type_name -> roamfs.Credentials
+	31, // 31: roamfs.LockLoss.locks:type_name -> roamfs.Lock
+	32, // 32: roamfs.VolumeHandle.caller:type_name -> roamfs.Credentials
 	15, // 33: roamfs.VolumeHandle.failure:type_name -> roamfs.PendingError
 	15, // 34: roamfs.VolumeHandle.unreported_loss:type_name -> roamfs.PendingError
 	22, // 35: roamfs.VolumeHandle.lock_loss:type_name -> roamfs.LockLoss
-	30, // 36: roamfs.VolumeHandle.held_locks:type_name -> roamfs.Lock
-	30, // 37: roamfs.VolumeHandle.required_locks:type_name -> roamfs.Lock
-	15, // 38: roamfs.VolumeState.WriteLossesEntry.value:type_name -> roamfs.PendingError
-	22, // 39: roamfs.VolumeFile.LostOwnersEntry.value:type_name -> roamfs.LockLoss
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	31, // 36: roamfs.VolumeHandle.held_locks:type_name -> roamfs.Lock
+	31, // 37: roamfs.VolumeHandle.required_locks:type_name -> roamfs.Lock
+	24, // 38: roamfs.VolumeHandle.mapping_locks:type_name -> roamfs.MappingLock
+	15, // 39: roamfs.VolumeState.WriteLossesEntry.value:type_name -> roamfs.PendingError
+	22, // 40: roamfs.VolumeFile.LostOwnersEntry.value:type_name -> roamfs.LockLoss
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_remount_proto_init() }
@@ -2597,7 +2683,7 @@ func file_remount_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remount_proto_rawDesc), len(file_remount_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
