@@ -173,6 +173,24 @@ The estimate then rose to 138 to 170 MB/s, above the link's 125. Without the sin
 **It does not end the collapse on VMs.** With 1,000 mounts the lowest estimate was 19 MB/s in one run and 0.9 in the next, against 1.4 without the change. In the second, the gateway lost half of its time to its host, and the packets probably waited
 in its tunnel, which the process cannot see. The pacer yields to any queue that is not its own. A gateway with a backlog [now counts its LAN round trip](cold-site-leases.md#changes) as such a delay. The kernel's round-trip time was rejected on paper, since a proxy that ends TCP hides the link from it.
 
+## A short foreign queue before the first bulk
+With 1,000 mounts, the owner's estimate still fell from 125 to 4 MB/s between seconds 1 and 3 of a launch, at a round trip of only 184 ms. All shards of the farm then waited until second 5 for 7 MB of metadata.
+The sender had been sending short bursts for the first misses. They met a queue of 30 ms at the busy gateway, which counted as an overload, and the rate was measured across the pauses between them.
+
+A pause now restarts the measurement, unless the delay exceeds 250 ms. In the model, six bursts of 600 KiB precede 63 MiB, for which the link needs 0.53 s. These are the seconds for the bulk: the median, p90 and longest of 40 seeds.
+
+| Unreported delay, and how often it changes | Before | No estimate if the model was idle for half of the span | A pause restarts it (chosen) | And a recalibration at half of the overload's highest rate |
+|---|---|---|---|---|
+| 0 to 60 ms, every 50 ms | 3.5, 5.7, 6.6 | 0.6, 0.7, 1.1 | 0.6, 0.7, 0.8 | 0.6, 0.7, 0.8 |
+| 30 to 60 ms, every 50 ms | 17, 25, 27 | 0.7, 2.5, 25 | 0.7, 0.8, 1.5 | 0.7, 0.8, 1.6 |
+| 30 to 60 ms, every 300 ms | 1.6, 4.6, 22 | 0.7, 1.2, 1.2 | 0.7, 0.8, 0.9 | 0.7, 1.2, 1.3 |
+| 30 to 200 ms, every 150 ms | 16, 28, 40 | 0.8, 13, 26 | 0.7, 1.0, 4.9 | 0.7, 1.3, 1.5 |
+| Other cases of the model | | A queue of 28 ms after short outages | Unchanged limits hold | 0.73 to 0.79 of the link with long outages, against 0.84 required |
+
+**Cost.** A sender of short bursts learns of a slower link only once its queue has reached 250 ms. A long transfer can still yield to a lasting foreign queue that no gateway measures.
+
+**Wrong guess.** I had expected the gateway's LAN round trip to cover this. It counts only while replies wait, and only above 24 ms.
+
 ## What failed
 - Small demand messages bypassed the queue only while the *total* modelled queue was short. On the first
   transfer over 100 Mbit/s they fell behind bulk data, and waited up to 373–503 ms. With an allowance of their

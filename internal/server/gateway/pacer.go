@@ -51,6 +51,8 @@ type probe struct {
 	sentBytes, retransmittedBytes int64
 	// laneRetransmittedBytes is the total of the probe's own connection.
 	laneRetransmittedBytes int64
+	// pauseCount is that of the pacer.
+	pauseCount int
 	// isPaced means that the pacer predicted a queue, so it was the pacer that limited the sender.
 	isPaced bool
 	// isQuiet means that almost nothing was in flight, so the probe waited for none of our bytes.
@@ -90,6 +92,8 @@ type pacer struct {
 	echoCount     int
 	probeCount    int64
 	lastProbeTime time.Duration
+	// pauseCount counts the gaps between probes, in which the sender had nothing to send.
+	pauseCount int
 
 	baseline baseline
 	jitter   jitter
@@ -176,11 +180,14 @@ func (p *pacer) isProbeDue(now time.Duration) bool { return now-p.lastProbeTime 
 
 // noteProbe returns the number of the probe, counted from 0.
 func (p *pacer) noteProbe(now time.Duration, laneRetransmittedBytes int64) int64 {
+	if now-p.lastProbeTime > sampleInterval {
+		p.pauseCount++
+	}
 	p.lastProbeTime = now
 	p.probes = append(p.probes, probe{
 		sendTime: now, sentBytes: p.sentBytes, retransmittedBytes: p.retransmittedBytes, laneRetransmittedBytes: laneRetransmittedBytes,
 		isPaced: p.getQueueDelay(now) >= targetDelay/2,
-		isQuiet: p.isLinkQuiet(),
+		isQuiet: p.isLinkQuiet(), pauseCount: p.pauseCount,
 	})
 	p.probeCount++
 	return p.probeCount - 1
@@ -278,6 +285,10 @@ func (p *pacer) applySample(sample probe) time.Duration {
 
 func (p *pacer) estimateRate(sample probe, queueDelay time.Duration) {
 	p.growth, sample.queueDelay = minGrowth, queueDelay
+	// A moderate delay does not prove that the link was busy in a pause. It may be a queue of other traffic.
+	if len(p.busySamples) > 0 && p.busySamples[0].pauseCount != sample.pauseCount && queueDelay < maxJitter {
+		p.busySamples = p.busySamples[:0]
+	}
 	p.busySamples = append(p.busySamples, sample)
 	minSpan := sampleInterval + jitterSpanFactor*p.jitter.getMargin()
 	for sample.arrivalTime-p.busySamples[0].arrivalTime > max(p.roundTripTime, 2*minEstimateSpan, 2*minSpan) {
