@@ -53,6 +53,7 @@ type shardReplica struct {
 	outages      shard.LoggedOutages
 	// proposals has the commands that leader has proposed in this round of runLoop.
 	proposals []multiraft.Proposal
+	sends     sendQueue
 	// endedTerms sums the counters of earlier leaders. status is that of publishStatus, or nil; any goroutine may read it.
 	endedTerms shard.Status
 	status     atomic.Pointer[shard.Status]
@@ -72,7 +73,9 @@ func (replica *shardReplica) runLoop() {
 			replica.leader.RunTimers() // The round ends with runTimers, which returns the deadline.
 			replica.submitProposals()
 		}
+		replica.sends.flushEnvelopes()
 	}
+	replica.sends.route = replica.node.router.routeEnvelope
 	for {
 		isIdle := len(replica.wake) == 0
 		select {
@@ -87,9 +90,11 @@ func (replica *shardReplica) runLoop() {
 			replica.lastYield = time.Now()
 			replica.heartbeatsServedAt = replica.lastYield
 		}
+		replica.sends.isEnabled = replica.getLengths()[priorityMutation] >= minQueueingBacklog
 		replica.runFunctions()
 		hasBacklog, hasSkipped := replica.runRound(replica.isPaused, replica.dispatchMessage)
 		deadline := replica.runTimers()
+		replica.sends.flushEnvelopes()
 		replica.submitProposals()
 		if hasSkipped {
 			deadline = min(deadline, clock.Now().Add(pausePollInterval))
@@ -290,7 +295,7 @@ func (environment *leaderEnvironment) GetMoveCapacity() uint64 {
 }
 
 func (environment *leaderEnvironment) Send(message *pb.Message) {
-	environment.replica.node.router.sendMessage(message)
+	environment.replica.node.router.sendWithRoute(message, environment.replica.sends.addEnvelope)
 }
 
 func (environment *leaderEnvironment) Propose(command []byte, done func(result any, err error)) {

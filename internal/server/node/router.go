@@ -105,11 +105,16 @@ func (router *router) receiveFromNode(payload []byte, hopCount int) error {
 
 // sendMessage routes a message of this node. It keeps no reference to message.
 func (router *router) sendMessage(message *pb.Message) {
+	router.sendWithRoute(message, router.routeEnvelope)
+}
+
+// sendWithRoute is sendMessage that calls route instead of routeEnvelope.
+func (router *router) sendWithRoute(message *pb.Message, route func(envelope)) {
 	if !router.node.mayExchangeMessages(message.To.GetSite()) {
 		return
 	}
 	if to := message.To; to.GetSite() == router.node.site && to.GetMount() != 0 && to.GetMount() <= lease.MaxMountID && len(message.GetReply().GetGrants()) > 0 {
-		router.routeEnvelope(newPooledEnvelope(message))
+		route(newPooledEnvelope(message))
 		return
 	}
 	encoded := newEnvelope(message, 0)
@@ -118,11 +123,11 @@ func (router *router) sendMessage(message *pb.Message) {
 		router.node.gateway.SendRepeated(encoded.to.site, message.Class, transport.ServiceShard, payload, encoded.getMaxDelay(), getRepetitionKey(message))
 		return
 	}
-	router.routeEnvelope(encoded)
+	route(encoded)
 	// That copy of a probe follows the reply that granted the write lease. This one overtakes a backlog.
 	if message.GetProbe() != nil && encoded.to.mount != 0 {
 		encoded.isPeriodic = true
-		router.routeEnvelope(encoded)
+		route(encoded)
 	}
 }
 
