@@ -162,3 +162,31 @@ func TestListingPausesNoWriterDuringTheRecallOfAnotherFile(t *testing.T) {
 		sim.runFor(2 * time.Second)
 	})
 }
+
+func TestFarmsTaskBesideAPollingReaderWaitsForOneRecall(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		job := sim.startFollowedJob()
+		for index := range 8 {
+			machine := sim.startMount(1, largeCacheBytes)
+			machine.runTask(func() { machine.writeFrame(job.id, fmt.Sprint("other", index)) })
+		}
+		job.writer.runTask(job.writeFrameAndLogs)
+		for _, id := range append([]uint64{job.id}, job.logs...) {
+			job.reader.startTask(func() {
+				for !job.isStopped {
+					job.reader.readFragment(id, query{})
+					job.reader.scheduler.Sleep(time.Millisecond)
+				}
+			})
+		}
+		sim.runFor(time.Second)
+		job.writer.checkDuration("the task", longRoundTrip*3/2, job.writeFrameAndLogs)
+		sim.runFor(time.Second)
+		job.isStopped = true
+		for _, id := range job.logs {
+			if _, isCached := job.reader.readCached(id, query{}); !isCached {
+				sim.reportViolation("the reader has no lease on a log 1 s after the task")
+			}
+		}
+	})
+}

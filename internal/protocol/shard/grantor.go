@@ -146,7 +146,7 @@ func (grantor *grantor) isGrantable(inode *pb.Inode, holder lease.Holder, mount 
 	if grantor.writers.pauses.findPause(inode) != nil {
 		return true
 	}
-	if grantor.sharing.isShared(inode.Id) {
+	if grantor.sharing.isShared(inode.Id) || !isMount(holder) && grantor.isWritersTurn(inode) {
 		return false
 	}
 	now := grantor.env.Now()

@@ -43,14 +43,16 @@ type listingPause struct {
 	hasDelayedWriter bool
 	// isRepeated states that the previous pause ended less than maxFollowGap before start.
 	isRepeated bool
+	// turnEnd is that of extendTurn, or 0.
+	turnEnd clock.Instant
 }
 
 // getNextStart leaves the writers withholdFactor times as long as the pause has cost them.
 func (pause *listingPause) getNextStart() clock.Instant {
 	if !pause.hasDelayedWriter {
-		return pause.end
+		return max(pause.end, pause.turnEnd)
 	}
-	return pause.end.Add(withholdFactor * (pause.end.Sub(pause.start) + pause.recallDuration))
+	return max(pause.end.Add(withholdFactor*(pause.end.Sub(pause.start)+pause.recallDuration)), pause.turnEnd)
 }
 
 // listingPauses has the pauses by directory.
@@ -84,6 +86,16 @@ func (pauses *listingPauses) startPause(directory uint64, roundTripTime time.Dur
 	pauses.byDirectory.Add(directory, pause)
 	pauses.setEnd(pause, now.Add(roundTripTime+2*minLeaseUseDuration)) // A mutation in progress may wait for a recall.
 	return pause
+}
+
+// extendTurn leaves directory to its writers for a recall, and for as long again.
+func (pauses *listingPauses) extendTurn(directory uint64, roundTripTime time.Duration) {
+	pause, isFound := pauses.byDirectory.Get(directory)
+	if !isFound {
+		pause = new(listingPause)
+		pauses.byDirectory.Add(directory, pause)
+	}
+	pause.turnEnd = pauses.env.Now().Add(2 * roundTripTime)
 }
 
 func (pauses *listingPauses) setEnd(pause *listingPause, end clock.Instant) {
@@ -144,31 +156,52 @@ func (server *readServer) pauseWriters(request *pb.Message) {
 	if pause.isRepeated {
 		server.scheduler.Go(func() {
 			server.scheduler.Sleep(useDuration)
-			server.recallChangingFragments(directory.Id, getHolder(request.From))
+			server.grantor.recallChangingFragments(directory.Id, getHolder(request.From))
 		})
 	}
 }
 
 // recallChangingFragments ends a pause with one recall of the leases that the writers of directory will need. A task that
 // writes a frame and then two logs would otherwise wait for three recalls in turn, and the next pause could meet one of them.
-// Files with extents are left to holder, which may be playing them, unless a change has had to recall them before.
-func (server *readServer) recallChangingFragments(directory uint64, holder lease.Holder) {
-	session, oldestChangeNs := server.registry.getSession(holder), server.env.GetWallTime()-int64(recentChangeAge)
-	if session == nil || !server.view.IsOwned(directory) {
+func (grantor *grantor) recallChangingFragments(directory uint64, holder lease.Holder) {
+	session := grantor.registry.getSession(holder)
+	if session == nil || !grantor.view.IsOwned(directory) {
 		return
 	}
-	for _, id := range appendFiles(server.view, []uint64{directory}, directory, maxPausedEntryCount) {
-		if session.GetSerial(id) == 0 {
-			continue
-		}
-		inode := server.view.GetHeader(id)
-		_, wasRecalled := server.grantor.getContention(id)
-		mayChangeAgain := id == directory || wasRecalled || inode.GetSize() <= fragment.MaxInlineLength
-		if inode.GetCtimeNs() > oldestChangeNs && mayChangeAgain && server.grantor.table.RecallHolder(session, id) {
-			server.status.RecallCount++
+	for _, id := range appendFiles(grantor.view, []uint64{directory}, directory, maxPausedEntryCount) {
+		if session.GetSerial(id) != 0 && grantor.mayChangeAgain(grantor.view.GetHeader(id)) && grantor.table.RecallHolder(session, id) {
+			grantor.status.RecallCount++
 		}
 	}
-	server.grantor.pushPathLeases(directory)
+	grantor.pushPathLeases(directory)
+}
+
+// mayChangeAgain is false for a file with extents, which a reader may be playing, unless a change has had to recall it before.
+func (grantor *grantor) mayChangeAgain(inode *pb.Inode) bool {
+	_, wasRecalled := grantor.getContention(inode.GetId())
+	return time.Duration(grantor.env.GetWallTime()-inode.GetCtimeNs()) < recentChangeAge &&
+		(fragment.IsDirectory(inode.Id) || wasRecalled || inode.Size <= fragment.MaxInlineLength)
+}
+
+// startWritersTurn precedes mutation of id. If that is a farm's directory and must wait for another site's recall, the
+// logs are recalled with it, as at the end of a pause.
+func (grantor *grantor) startWritersTurn(id uint64, mutation *pb.Mutation) {
+	if !grantor.sharing.hasManyWriters(id) {
+		return
+	}
+	for _, peer := range grantor.peers.all {
+		session := grantor.table.GetSession(lease.Holder{Site: peer.site})
+		if peer.site != mutation.Site && session != nil && session.GetSerial(id) != 0 {
+			grantor.writers.pauses.extendTurn(id, min(peer.roundTripTime, maxPauseRoundTrip))
+			grantor.recallChangingFragments(id, session.Holder)
+		}
+	}
+}
+
+// isWritersTurn reports whether another site's lease on inode would delay the writers of a farm who have just waited for a recall.
+func (grantor *grantor) isWritersTurn(inode *pb.Inode) bool {
+	pause, isFound := grantor.writers.pauses.byDirectory.Peek(getUsageDirectory(inode))
+	return isFound && grantor.env.Now() < pause.turnEnd && grantor.mayChangeAgain(inode) && !grantor.writers.hasLeaseDemand(inode.Id)
 }
 
 // waitForStalledWriters lets the mutations finish that have queued behind a slow recall of directory or of one of its files, for

@@ -70,6 +70,7 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 		defer server.targetNameLocks.Lock(server.scheduler, linkKey{request.Fragment, string(rename.Target.GetName())})()
 	}
 	server.writers.pauses.waitForPause(request.Fragment, mutation)
+	server.grantor.startWritersTurn(request.Fragment, mutation)
 	defer server.placer.waitForPull(request.Fragment, mutation)()
 	if failure := server.resolver.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
