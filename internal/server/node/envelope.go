@@ -45,8 +45,8 @@ type envelope struct {
 	isPeriodic  bool
 	sourceShard uint32
 	class       pb.Class
-	// isPooled states that payload is from transport.GetBuffer, and that nothing else references it.
-	isPooled bool
+	// grantPayload replaces payload if it has parts.
+	grantPayload transport.Payload
 }
 
 func newEnvelope(message *pb.Message, hopCount int) envelope {
@@ -60,16 +60,15 @@ func wrapPayload(message *pb.Message, payload []byte, hopCount int) envelope {
 	}
 }
 
-// newPooledEnvelope is newEnvelope for a message that is sent once, to a mount. The replies that carry small files to
-// a farm would otherwise cost as much again for their allocation and collection.
-func newPooledEnvelope(message *pb.Message) envelope {
-	payload := transport.GetBuffer(message.SizeVT())
-	if _, err := message.MarshalToSizedBufferVT(payload); err != nil {
-		panic(fmt.Errorf("encode %T: %w", message, err))
-	}
-	pooled := wrapPayload(message, payload, 0)
-	pooled.isPooled = true
-	return pooled
+// newGrantEnvelope is newEnvelope for a reply with grants that is sent once, to a mount.
+func newGrantEnvelope(message *pb.Message) envelope {
+	wrapped := wrapPayload(message, nil, 0)
+	wrapped.grantPayload = encodeGrantReply(message)
+	return wrapped
+}
+
+func (message envelope) getLength() int {
+	return len(message.payload) + message.grantPayload.GetLength()
 }
 
 // isPeriodicSuffix sets pb.Message.is_periodic in the encoded message that it is appended to.
@@ -78,9 +77,9 @@ var isPeriodicSuffix = protowire.AppendVarint(protowire.AppendTag(nil, isPeriodi
 // sendToMount lets all other messages pass the replies to prefetches. A mount repeats its requests to a shard when a later one
 // is answered first, unless that answer is periodic. One that passes a reply of its shard is therefore marked so.
 func (message envelope) sendToMount(conn *transport.Conn) bool {
-	payload := transport.NewPayload(message.payload)
-	if message.isPooled {
-		payload = transport.NewPooledPayload(message.payload)
+	payload := message.grantPayload
+	if len(payload.Parts) == 0 {
+		payload = transport.NewPayload(message.payload)
 	}
 	switch {
 	case message.isPeriodic:

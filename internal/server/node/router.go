@@ -114,7 +114,7 @@ func (router *router) sendWithRoute(message *pb.Message, route func(envelope)) {
 		return
 	}
 	if to := message.To; to.GetSite() == router.node.site && to.GetMount() != 0 && to.GetMount() <= lease.MaxMountID && len(message.GetReply().GetGrants()) > 0 {
-		route(newPooledEnvelope(message))
+		route(newGrantEnvelope(message))
 		return
 	}
 	encoded := newEnvelope(message, 0)
@@ -161,7 +161,7 @@ func (router *router) routeEnvelope(message envelope) {
 	}
 	switch {
 	case to.mount != 0 && to.mount <= lease.MaxMountID:
-		router.mountBytes.Add(int64(len(message.payload)))
+		router.mountBytes.Add(int64(message.getLength()))
 		conn := router.mounts.getConn(mountRoute{to.mount, message.isPeriodic})
 		if conn == nil || !message.sendToMount(conn) {
 			router.node.metrics.undeliverableMessages.Inc()
