@@ -23,15 +23,15 @@ Each shard decides by itself, after 8 new mounts within 2 s. The first mounts st
 
 ## What each step gained
 
-The cores were shared with other work, and each row is one run. Trust the counts.
+The cores were shared with other work, and each figure is one run. Trust the counts.
 
 **A sixteenth of the shards with all 1,000 mounts.** Go sessions walk a path and load 229 fragments of a site at 150 ms, within 3 s. Three nodes with 16 shards share one core, and the sessions another.
 
 | | Entries applied, on all replicas | Nodes' CPU time | Last load |
 |---|---|---|---|
-| Before | 56,530 | 14.0 s | 15.6 s |
-| Batches | 7,654, 7,487, 8,825 | 8.5, 8.5, 12.8 s | 9.6, 9.4, 14.1 s |
-| Candidates too | XXX | XXX | XXX |
+| Before | 56,530, 55,622, 53,691 | 14.0, 13.9, 11.8 s | 15.6, 17.1, 14.4 s |
+| Batches | 8,825, 6,993, 6,294 | 12.8, 10.7, 6.9 s | 14.1, 11.9, 7.7 s |
+| Candidates too, and the other changes of that hour | 2,181, 2,142 | 6.2, 6.8 s | 7.3, 7.8 s |
 
 In each run the mounts were told of 423,850 bytes on the WAN, the size of one copy.
 
@@ -54,6 +54,20 @@ A late mount paid that for each directory of its path, 5.4 s before its first op
 | The one Load of each mount made a shard hot, which 100 clients never do. Its later requests would go to a new relay, with a heartbeat of their own for as long as they used its leases. | A mount's first reply in a shard does not count | Shown only in the simulation |
 | A call's read waited in one queue with the Loads of all mounts | Loads of a replay have their own priority | Not measured by itself |
 | All mounts that waited for a working set were answered in one step of the leader | Each yields | Not measured |
+
+## At full size
+
+With the changes above, 1,000 machines at a cold site cost each node about 1,000 applied entries in the first 7 s, where each enrollment alone would have been 77,000.
+Shards, Raft and heartbeats had about 60 ms of the nodes' profiles per mount, and the nodes were 45% idle. Yet 220 Loads per mount were pending until second 5.
+
+**Wrong guess.** I looked for a queue in the shards. The dumps showed 25,000 Loads per node that waited for one WAN reply per shard. Those 7 MB were queued on the link among 56 MB of pages, in one run while the pacer had fallen to 4 MB/s.
+The mounts' replies then waited in the nodes' backlogs, as up to 550 MB of copies of the same files. They were a third of all allocated bytes.
+
+| Change | Gain |
+|---|---|
+| On a link, the messages of a prefetch pass its calls, which keep every fifth chunk | The last reply leaves after 9 MB instead of up to 63, by calculation |
+| A reply refers to the cached inline content | A typical one of 24 KB takes 0.7 KB and 3 us instead of 24 KB and 5 to 13 us. The runs of 100 clients varied too much to show it. |
+| Compress the replies to mounts | Not built. The scene's small files are binary, and MinLZ saves 3%. |
 
 ## Not changed
 
