@@ -67,11 +67,15 @@ Single runs on a shared machine, whose times differ by a third. "Others" are the
 
 (a) With `GOMAXPROCS=1` for each half of a core. The other rows have 8, so the kernel deschedules threads that hold mutexes.
 
-**At this load the rules save no time.** They end the skipped fragments, the closed sessions and the returning leaderships. In the last row, 20 clients read hundreds of pages over the WAN one by one, after their leases had lapsed for a second.
+**At this load the rules save no time.** They end the skipped fragments, the closed sessions and the returning leaderships. In the last row, 20 clients read hundreds of pages over the WAN one by one, after their leases had lapsed for a second: the replay had dropped the pages of files without a lease, and now keeps them.
 A mount still sends two heartbeats a second to each node, which is 250 in such a load.
+
+Two runs with 1,000 mounts and all of these had no failed load, and no leader stepped down. The pacer still [fell once](wan-pacing.md#a-short-foreign-queue-before-the-first-bulk).
 
 ## What remains
 
+- In one of those runs, the gateway's node was degraded in the first seconds, for an apply lag of 0.44 s and then a scheduling delay of 11.6 against 2.9 ms. It moved too little file data for the grace of 10 s.
+  Giving that grace to a burst of Loads was not built, because a slow node would keep its shards for most of a launch.
 - A leader serves nothing while Raft's round trip exceeds 0.45 s. It still reached 0.4 to 1.0 s, and up to 8% of the renewals of the worst 4 s were declined.
 - A new leader of the owner's shard recalls the mounts' leases one by one, which does not start the revalidation.
 - Each new leader starts a stream of totals to each shard, which is 256 requests and as many in return. A launch in the 10 s after a site's restart competes with those and with the first rebalancing.
