@@ -14,7 +14,7 @@ The limit per mount is 56 MB through ten links, and the nodes' time to encrypt a
 | Where reads are batched | In one queue per mount, in `extentclient`. The planner's interface is unchanged. | In the planner, which knows neither the nodes nor their load. |
 | A batch with misses | The node answers 3 ms after its first result, and continues the other reads. The mount repeats the request for those. | Waiting for all holds hits behind the WAN or a stalled disk. A warm before each read costs every cold read a further round trip. Neither was built. |
 | Errors | A batch reports only that a read has failed. The mount repeats it alone, so failover and refusal have one implementation. | Failover of whole batches. Their reads have different voters. |
-| An application waits for a prefetch | It leaves the queue. In a batch it gets 100 ms, or stays if its response waits for the link of a node that is not slow. A private read of another site is repeated at once, to raise its WAN priority. | The earlier rule, which fetched the bytes again at once. |
+| An application waits for a prefetch | It leaves the queue. In a batch it gets 100 ms. It stays while its response waits for the link of a node that is not slow, until reads that were queued 4 MiB later have arrived. A private read of another site is repeated at once, to raise its WAN priority. | The earlier rule, which fetched the bytes again at once. |
 | Repeated reads | Equal reads share one verified buffer, which is retained from the third read. A response is a list of those buffers. | Retaining from the first read would pass a single stream through 128 MiB that are not in the CPU's cache. Not measured. |
 | Who selects the node | The mount, from its own latencies, and only while nodes report its reads as popular | Nodes that exchange their backlogs. A backlog does not show a node that is short of CPU, and a redirect needs the slow node's answer. |
 | Which nodes | All. Each copies from the extent's first node, so the bytes cross the WAN once. | The three voters: the two others would get all of a slow node's work. |
@@ -72,6 +72,11 @@ The nodes' bytes were within 10% of their mean. That is a tenth of the farm's co
 In that overload, 0.1 to 0.9% of the reads were refused. I first blamed the 250 clients in each process, but 20 per process still had 10,569 refusals beside a slow node.
 The cause was the handshake of a lane, which is dialled at its first use: after 2 s in a node's queue the lane counted as down, although the node answered on the control connection.
 Reads now use that connection meanwhile. Two runs then had no refusal, and the last client took 20.4 s, or 22.2 s beside the slow node. Puts have no such fallback, because they can stop the reading of their connection.
+
+**1,000 machines** (`cef6f777`) had no failed load. While all nodes had a backlog, the slowest sent 3.0 GB of extents and the fastest 9.4 GB, and all ended within 2 s of each other.
+But the programs waited for 22 reads each, some for about a second, and so computed little before the last byte had come. An awaited read stayed in any batch whose response was in a backlog, and two batches of 1 MiB at each node
+were 20 MB in any order. An overtaken read now leaves such a batch, and a long batch fills its node's window. Neither was measured by itself on the machines.
+With 100 clients and links of 600 Mbit/s, the last load ends after 13.6 s, against 13.1 to 15.6 s in four runs before. Nodes there served 59.4 to 60.3 MB per client before, and 61.4 after. Letting every awaited read below 256 KiB leave cost 62.2 MB, and gained nothing.
 
 ## Costs
 

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// joinTimeout is how long an application waits for a batch whose response is not yet on its way.
+	// joinTimeout is how long an application waits for a batch. A single read then passes the node's batches.
+	// A read whose response is on its way gets one only if later reads have overtaken it. Otherwise the next read would wait instead.
 	joinTimeout = 100 * time.Millisecond
 	// After maxBatchFailureCount failed batches, a read is sent alone.
 	maxBatchFailureCount = 2
@@ -26,20 +27,25 @@ type batch struct {
 	isForOtherNode bool
 
 	// These are guarded by readQueue.mutex. startedAt and isInBacklog belong to the current call.
-	reads                 []*queuedRead
-	startedAt             time.Time
-	isInBacklog           *atomic.Bool
-	isInWindow, isOverdue bool
+	reads       []*queuedRead
+	startedAt   time.Time
+	isInBacklog *atomic.Bool
+	isOverdue   bool
+	// windowShare is its part of nodeQueue.batchCount.
+	windowShare int
 }
 
 func (queue *readQueue) startBatchLocked(node uint32, reads []*queuedRead, isPrivate, isForOtherNode bool) {
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &batch{node: node, cancel: cancel, isForOtherNode: isForOtherNode, reads: reads, isInWindow: !isPrivate}
+	started := &batch{node: node, cancel: cancel, isForOtherNode: isForOtherNode, reads: reads}
+	var byteCount int64
 	for _, next := range reads {
-		next.batch = started
+		next.batch, byteCount = started, byteCount+extentrpc.GetReadLength(next.read)
 	}
-	if queue.batches[started] = struct{}{}; started.isInWindow {
-		queue.nodes[node].batchCount++
+	if queue.batches[started] = struct{}{}; !isPrivate {
+		// The batches in flight arrive in any order, so a long one counts as several.
+		started.windowShare = min(max(int(byteCount/targetBatchBytes), 1), batchWindow)
+		queue.nodes[node].batchCount += started.windowShare
 	}
 	request := started.buildRequestLocked(isPrivate || isForOtherNode, false)
 	go func() {
@@ -84,9 +90,9 @@ func (queue *readQueue) sendBatch(ctx context.Context, sent *batch, reads *pb.Ex
 		}
 	}
 	// The first readers of some blocks wait for the WAN outside the window, so that they fill the link for all others.
-	if sent.reads = pending; sent.isInWindow && (len(pending) == 0 || !received.IsPopular && !sent.isForOtherNode) {
-		sent.isInWindow = false
-		queue.nodes[sent.node].batchCount--
+	if sent.reads = pending; len(pending) == 0 || !received.IsPopular && !sent.isForOtherNode {
+		queue.nodes[sent.node].batchCount -= sent.windowShare
+		sent.windowShare = 0
 	}
 	if len(pending) == 0 {
 		delete(queue.batches, sent)
@@ -103,6 +109,7 @@ func (queue *readQueue) leaveBatchLocked(left *queuedRead, hasCallFailed bool) {
 	}
 	switch left.batch = nil; {
 	case left.isFinished.Load():
+		queue.finishedPosition = max(queue.finishedPosition, left.position)
 		if left.cancelSingle != nil {
 			left.cancelSingle()
 		}
@@ -137,7 +144,7 @@ func (queue *readQueue) checkBatchLocked(running *batch, now time.Time, loads lo
 	// A response that waits for the node's link arrives before that of a second read would, if the node still runs.
 	isArriving := isInBacklog && len(loads.candidates) > 0 && !loads.isSlow(running.node) && !client.isAvoided(running.node)
 	for _, next := range running.reads {
-		isAwaited := !next.promotedAt.IsZero() && now.Sub(next.promotedAt) >= joinTimeout && !isArriving
+		isAwaited := !next.promotedAt.IsZero() && now.Sub(next.promotedAt) >= joinTimeout && (!isArriving || queue.finishedPosition-next.position > maxLagBytes)
 		isStalled := age >= stallTimeout && !isInBacklog && next.read.Extent.Site == client.config.Site
 		if moveCount = max(moveCount, next.moveCount); isAwaited || isStalled || next.ctx.Err() != nil {
 			queue.sendSingleLocked(next)

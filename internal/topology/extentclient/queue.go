@@ -62,6 +62,8 @@ type readQueue struct {
 	nodes    map[uint32]*nodeQueue
 	batches  map[*batch]struct{}
 	position int64
+	// finishedPosition is the highest of a read that has finished in a batch.
+	finishedPosition int64
 	// These state that a goroutine is about to call dispatchLocked, and that runMonitor is running.
 	isDispatchScheduled, isMonitored bool
 }

@@ -350,3 +350,70 @@ func TestReadWithAReservedPositionPassesLaterReads(t *testing.T) {
 		time.Sleep(time.Minute) // The monitor ends.
 	})
 }
+
+// backlogSite is a modelSite whose batches wait in a backlog until they are cancelled, and whose single reads pass that.
+type backlogSite struct {
+	*modelSite
+	batchCount *atomic.Int64
+}
+
+func (site backlogSite) CallNode(ctx context.Context, node uint32, lane transport.Lane, parts ...[]byte) ([]byte, error) {
+	if lane != extentrpc.LaneBackground {
+		return site.modelSite.CallNode(ctx, node, lane, parts...)
+	}
+	site.batchCount.Add(1)
+	transport.GetBacklogFlag(ctx).Store(true)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// startBackloggedClient returns a client whose reads are popular, at a backlogSite.
+func startBackloggedClient(t *testing.T) (client *Client, batchCount *atomic.Int64) {
+	site := backlogSite{newModelSite(1 << 30), new(atomic.Int64)}
+	site.runClients(t, modelPopularRead, 100, replayReads)
+	client = site.newClient()
+	readInTurn(t, client, 100)
+	client.config.LAN = site
+	return client, site.batchCount
+}
+
+func TestAwaitedReadPassesTheBacklogOnlyOnceItIsOvertaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := startBackloggedClient(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		var isFinished atomic.Bool
+		promote := client.QueueRead(ctx, newModelRead(0), 0, func(_ []byte, err error) { isFinished.Store(err == nil) })
+		for index := 1; index < 100; index++ {
+			client.QueueRead(ctx, newModelRead(index), 0, func([]byte, error) {})
+		}
+		synctest.Wait()
+		promote()
+		if time.Sleep(2 * joinTimeout); isFinished.Load() {
+			t.Error("the read was repeated before a later one had finished")
+		}
+		client.queue.mutex.Lock()
+		client.queue.finishedPosition = 2 * maxLagBytes
+		client.queue.mutex.Unlock()
+		if time.Sleep(joinTimeout); !isFinished.Load() {
+			t.Errorf("the overtaken read has not finished after %v", joinTimeout)
+		}
+		cancel()
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestLongBatchFillsTheWindowOfItsNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, batchCount := startBackloggedClient(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		for index := range uint64(200) {
+			read := extentrpc.NewRead(&pb.Extent{Mount: 2, Sequence: index, Length: 1 << 20, Site: 2}, block.Range{End: 16}, pb.Class_CLASS_PREFETCH)
+			client.QueueRead(ctx, read, 0, func([]byte, error) {})
+		}
+		if synctest.Wait(); batchCount.Load() != modelNodeCount {
+			t.Errorf("%d batches of 1 MiB are in flight, expected %d", batchCount.Load(), modelNodeCount)
+		}
+		cancel()
+		time.Sleep(time.Minute)
+	})
+}
