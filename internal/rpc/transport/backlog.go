@@ -11,6 +11,10 @@ const (
 	// One admission covers the waiting frames of a connection up to maxAdmissionLength, or one longer frame. They share a wake-up,
 	// a system call and an acknowledgement, which the mount's kernel would delay for a single segment.
 	maxAdmissionLength = socketBufferLength - recordLength
+	// PromoteBackgroundMessages fills the foreground up to promotionLength, or with one message of up to twice that.
+	promotionLength = 56 << 10
+	// maxNoticeTicks is how long the notice of a background call waits for an admission whose packet it can share.
+	maxNoticeTicks = 5
 )
 
 // backlog has the frames of one connection that wait for the sendGate. Signals, short responses and deferred messages
@@ -20,8 +24,9 @@ type backlog struct {
 	gate *sendGate
 	// The frames of background also wait while the connection is writing, so that the others pass them on a slow link too.
 	foreground, background frameQueue
-	// notices has the background calls whose caller has not been told yet that they wait. They are sent with the next admission or tick.
-	notices []uint32
+	// notices has the background calls whose caller has not been told yet that they wait. noticeTicks is the age of the first.
+	notices     []uint32
+	noticeTicks int
 }
 
 // frameQueue has the oldest frame first.
@@ -69,6 +74,11 @@ func (queue *frameQueue) measureAdmission() (frameCount, length int) {
 	return frameCount, length
 }
 
+func (waiting *backlog) appendFrame(queue *frameQueue, next frame) {
+	queue.frames, queue.messageBytes = append(queue.frames, next), queue.messageBytes+next.getQueuedBytes()
+	waiting.gate.backlogBytes.Add(int64(next.length))
+}
+
 // takeFrame moves the earlier frames, so it takes constant time for the first.
 func (waiting *backlog) takeFrame(queue *frameQueue, index int) frame {
 	taken := queue.frames[index]
@@ -91,8 +101,7 @@ func (w *writer) addToBacklogLocked(next frame) (isAdded bool) {
 	if !followsMessage && (!next.needsAdmission() || isFirst && w.requestAdmissionLocked(queue, next.length, next.getWeight())) {
 		return false
 	}
-	queue.frames, queue.messageBytes = append(queue.frames, next), queue.messageBytes+next.getQueuedBytes()
-	waiting.gate.backlogBytes.Add(int64(next.length))
+	waiting.appendFrame(queue, next)
 	if next.kind == kindResponse {
 		w.addNoticeLocked(next.callID, next.isBackground)
 	}
@@ -111,13 +120,17 @@ func (w *writer) queueNoticesLocked() {
 	for _, callID := range w.backlog.notices {
 		w.queueFrameLocked(frame{header: header{kind: kindAck, callID: callID}})
 	}
-	w.backlog.notices = w.backlog.notices[:0]
+	w.backlog.notices, w.backlog.noticeTicks = w.backlog.notices[:0], 0
 }
 
-func (w *writer) flushNotices() {
+// flushOldNotices runs once per tick.
+func (w *writer) flushOldNotices() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.backlog.notices) > 0 {
+	if len(w.backlog.notices) == 0 {
+		return
+	}
+	if w.backlog.noticeTicks++; w.backlog.noticeTicks >= maxNoticeTicks {
 		w.queueNoticesLocked()
 		w.startWriterLocked()
 	}
@@ -190,6 +203,26 @@ func (w *writer) cancelResponse(callID uint32) {
 // to other such messages. tag is for HasBackgroundMessage.
 func (conn *Conn) SendBackground(service Service, payload Payload, tag uint32) bool {
 	return conn.sendFrame(frame{header: header{kind: kindMessage, service: service, length: payload.GetLength()}, Payload: payload, isBackground: true, tag: tag})
+}
+
+// PromoteBackgroundMessages moves the oldest messages of SendBackground to the end of the foreground, where later messages follow them.
+func (conn *Conn) PromoteBackgroundMessages() {
+	w := &conn.writer
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	foreground, background := &w.backlog.foreground, &w.backlog.background
+	for len(background.frames) > 0 && background.frames[0].kind == kindMessage {
+		length := background.frames[0].length
+		if length > 2*promotionLength || foreground.messageBytes > 0 && foreground.messageBytes+length > promotionLength {
+			break
+		}
+		promoted := w.backlog.takeFrame(background, 0)
+		promoted.isBackground = false
+		w.backlog.appendFrame(foreground, promoted)
+	}
+	if foreground.isReady() {
+		w.startWriterLocked()
+	}
 }
 
 // HasBackgroundMessage reports whether a message that is sent now can pass one of SendBackground with tag.

@@ -134,7 +134,10 @@ func (conn *Conn) readFrames(stream *tls.Conn) error {
 			conn.callee.cancelCall(head.callID)
 			conn.writer.cancelResponse(head.callID)
 		case kindAck:
-			conn.caller.reportBacklog(head.callID)
+			if head.callID != 0 {
+				conn.liveness.backlogTicks.Store(backlogValidityTicks)
+				conn.caller.reportBacklog(head.callID)
+			}
 		case kindPing:
 		}
 		if err != nil {

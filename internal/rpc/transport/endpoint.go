@@ -259,7 +259,7 @@ func (endpoint *Endpoint) monitorConnections() {
 		for _, conn := range conns {
 			conn.checkLiveness(conns)
 			if conn.account != nil {
-				conn.writer.flushNotices()
+				conn.writer.flushOldNotices()
 				conn.exemptReservations()
 			}
 		}

@@ -35,3 +35,9 @@ func (endpoint *Endpoint) ReduceRequestBudget(byteCount int64) {
 
 // HasPartialRequest reports whether conn is reading a request that has its budget.
 func (conn *Conn) HasPartialRequest() bool { return conn.liveness.partialRequestBudget.Load() != nil }
+
+func (endpoint *Endpoint) CountGateWaiters() int {
+	endpoint.sendGate.mutex.Lock()
+	defer endpoint.sendGate.mutex.Unlock()
+	return len(endpoint.sendGate.waiters)
+}

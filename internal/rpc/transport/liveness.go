@@ -31,6 +31,10 @@ const (
 	// outgoing calls sends a ping.
 	callPingTicks = 2
 	idlePingTicks = 100
+	// backlogPingTicks replaces callPingTicks for backlogValidityTicks after the peer has reported a backlog. A farm's machines
+	// all wait for each reply, and their pings would be a seventh of a node's packets.
+	backlogPingTicks     = 6
+	backlogValidityTicks = 20
 )
 
 // liveness detects a silent peer. Every frame but an ack must be followed by some bytes in the
@@ -47,6 +51,8 @@ type liveness struct {
 	minTimeoutTicks atomic.Int32
 	// owedTicks counts the ticks for which an answer has been owed. Every sent frame resets it.
 	owedTicks atomic.Int32
+	// backlogTicks is the remainder of backlogValidityTicks.
+	backlogTicks atomic.Int32
 
 	// These belong to the monitor goroutine.
 	timeoutTicks    int
@@ -139,6 +145,11 @@ func (conn *Conn) checkLiveness(conns []*Conn) {
 			l.unansweredTicks++
 		}
 	}
+	pingTicks := callPingTicks
+	if l.backlogTicks.Load() > 0 {
+		l.backlogTicks.Add(-1)
+		pingTicks = backlogPingTicks
+	}
 	switch {
 	case conn.endpoint.credentials.IsRefused(conn.identity, conn.serial), conn.IsEvicted():
 		conn.closeWithCause(pki.ErrRevoked)
@@ -149,7 +160,7 @@ func (conn *Conn) checkLiveness(conns []*Conn) {
 	case (isReadSuspended || l.isAnswerOwed.Load()) && l.owedTicks.Add(1) == l.ackDelayTicks:
 		conn.sendSignal(kindAck, 0)
 	case l.isAnswerExpected.Load():
-	case l.quietTicks >= idlePingTicks || (l.quietTicks >= callPingTicks && conn.caller.hasCalls()):
+	case l.quietTicks >= idlePingTicks || (l.quietTicks >= pingTicks && conn.caller.hasCalls()):
 		// The ping may stay queued behind a blocked write, so the timeout starts here.
 		l.isAnswerExpected.Store(true)
 		conn.sendSignal(kindPing, 0)

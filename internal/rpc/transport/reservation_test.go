@@ -167,3 +167,28 @@ func TestForegroundMessagesPassBackgroundOnes(t *testing.T) {
 		t.Errorf("the messages arrived in the order %q, expected %q", order, "12ab")
 	}
 }
+
+func TestPromotedMessagesAreFewAndPrecedeLaterOnes(t *testing.T) {
+	p, received, sent := startPair(t), make(chan byte, 5), make(chan bool)
+	p.client.HandleMessages(serviceCustom, pki.AllRoles, func(_ *transport.Conn, payload []byte) { received <- payload[0] })
+	p.server.HandleMessages(serviceCustom, pki.AllRoles, func(conn *transport.Conn, _ []byte) {
+		for _, name := range []byte("abcd") {
+			conn.SendBackground(serviceCustom, transport.NewPayload(bytes.Repeat([]byte{name}, 25<<10)), 1)
+		}
+		conn.PromoteBackgroundMessages()
+		conn.PromoteBackgroundMessages()
+		sent <- conn.Send(serviceCustom, []byte{'1'})
+	})
+	resume := p.server.FillSendGate()
+	p.dialServer().Send(serviceCustom, nil)
+	receiveValue(t, sent)
+	waitForCondition(t, "the foreground asks for its admission", func() bool { return p.server.CountGateWaiters() == 2 })
+	resume()
+	var order []byte
+	for range cap(received) {
+		order = append(order, receiveValue(t, received))
+	}
+	if string(order) != "ab1cd" {
+		t.Errorf("the messages arrived in the order %q, expected %q", order, "ab1cd")
+	}
+}

@@ -93,7 +93,7 @@ func (w *writer) writeDirectly(batch []frame) {
 	}
 	w.mutex.Lock()
 	w.lastWriteTime = time.Now()
-	needsWriter := !isFlushed || len(w.queue) > 0 || w.backlog.background.isReady()
+	needsWriter := !isFlushed || len(w.queue) > 0 || w.backlog.foreground.isReady() || w.backlog.background.isReady()
 	w.isRoleTaken = needsWriter
 	w.mutex.Unlock()
 	if needsWriter {

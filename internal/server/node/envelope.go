@@ -76,6 +76,9 @@ var isPeriodicSuffix = protowire.AppendVarint(protowire.AppendTag(nil, isPeriodi
 
 // sendToMount lets all other messages pass the replies to prefetches. A mount repeats its requests to a shard when a later one
 // is answered first, unless that answer is periodic. One that passes a reply of its shard is therefore marked so.
+//
+// A grant that passes one shows that the mount's program has caught up with its prefetches. Some of those then follow it at once,
+// or the program's next misses would take the link that they need. See journal/prefetch-lanes.md.
 func (message envelope) sendToMount(conn *transport.Conn) bool {
 	payload := message.grantPayload
 	if len(payload.Parts) == 0 {
@@ -87,6 +90,9 @@ func (message envelope) sendToMount(conn *transport.Conn) bool {
 		return conn.SendBackground(transport.ServiceShard, payload, message.sourceShard)
 	case conn.HasBackgroundMessage(message.sourceShard):
 		payload.Parts = append(payload.Parts, isPeriodicSuffix)
+		if message.class == pb.Class_CLASS_DEMAND {
+			defer conn.PromoteBackgroundMessages()
+		}
 	}
 	return conn.SendDeferred(transport.ServiceShard, payload, message.getMaxDelay())
 }

@@ -81,6 +81,7 @@ func (queue *readQueue) sendBatch(ctx context.Context, sent *batch, reads *pb.Ex
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	defer queue.dispatchLocked()
+	queue.nodes[sent.node].hadBacklog = err == nil && sent.isInBacklog.Load()
 	var pending []*queuedRead
 	for index, next := range sent.reads {
 		if err == nil && received.ReadStates[index] == pb.ExtentReadState_EXTENT_READ_STATE_PENDING && !next.isFinished.Load() {
@@ -140,7 +141,8 @@ func (queue *readQueue) runMonitor() {
 
 func (queue *readQueue) checkBatchLocked(running *batch, now time.Time, loads loadSnapshot) {
 	client, age, moveCount := queue.client, now.Sub(running.startedAt), 0
-	isInBacklog := running.isInBacklog.Load()
+	// The node's notice comes with its next response, so a new batch is taken to wait like the previous one.
+	isInBacklog := running.isInBacklog.Load() || age < backlogValidity && queue.nodes[running.node].hadBacklog
 	// A response that waits for the node's link arrives before that of a second read would, if the node still runs.
 	isArriving := isInBacklog && len(loads.candidates) > 0 && !loads.isSlow(running.node) && !client.isAvoided(running.node)
 	for _, next := range running.reads {

@@ -49,6 +49,8 @@ type nodeQueue struct {
 	reads []*queuedRead
 	// batchCount is the used part of batchWindow.
 	batchCount int
+	// hadBacklog states that the latest response has waited for the node's link.
+	hadBacklog bool
 }
 
 // readQueue sends the reads that no application waits for yet in batches. A read gets its node as late as possible, so little waits at a slow one.
