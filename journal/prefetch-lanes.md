@@ -79,6 +79,19 @@ From a profile of 100 cold clients with batched reads, which each received 73 MB
 The tunnels of the farm's VMs cost 500 ms for the same bytes, so the encryption and its copies were left alone. `BenchmarkFarmReads`, whose two ends share two cores, gave 650 to 735 MB/s before and 616 to 652 after, in three alternating runs.
 `BenchmarkBulkRead` gave 1,356 to 1,565 and 1,149 to 1,583.
 
+## At full size, a node is bound by its packets
+
+With all of the above, 1,000 machines loaded from ten nodes that each sent 500 to 940 MB/s once they had a backlog, and 590 on average. Plain TCP gave 820.
+Each node's tunnel used 0.9 of one core and sent 21,000 to 33,000 packets a second, whether those carried 100 or 900 MB/s. The three changes below follow from that run, and were not measured at full size by themselves.
+
+| Finding | Change |
+|---|---|
+| By counting, a batch of five packets caused about ten others. Four were a notice of the backlog and a ping, with their acknowledgements. | A prefetch's notice waits up to 500 ms for a response whose packet it shares. After a notice, a mount pings after 600 ms of silence instead of 200. |
+| One node had 550 MB of Load replies waiting, and sent 100 to 170 MB/s for five seconds. The programs missed what those replies had, and their 16,000 to 26,000 reads a second took its packets. The gate's model gives 144 to 278 MB/s beside such reads. | A grant that passes a Load reply of its shard promotes 56 KiB of those replies. The mount's next answer follows them, so each miss also brings a full packet. |
+| 2,000 of a node's 3,100 handshakes came in seconds 1 to 3, with the first Loads. The second before was nearly idle. | A mount dials the lanes of heartbeats and prefetches as soon as it reaches a node. |
+
+**Wrong guess.** Letting every awaited reply pass the prefetches looked safe. But the misses that late prefetches cause then delay those further. Promoting a whole backlog would bring back bug 607.
+
 ## The handshakes stay
 
 | Option | Gain per mount, at the nodes | Why not |

@@ -21,10 +21,15 @@ func newClientInfo() *pb.ClientInfo {
 	return &pb.ClientInfo{Host: []byte(host), Process: uint32(os.Getpid()), User: uint32(os.Geteuid()), Program: []byte(filepath.Base(os.Args[0]))}
 }
 
-// DescribeMount adds to what "roamfs clients" shows. It must precede the first session.
+// DescribeMount adds to what "roamfs clients" shows, and makes the process dial its lanes early. It must precede the first session.
 func (connection *Connection) DescribeMount(mountPoint, version string, sample ActivitySampler) {
 	connection.info.MountPoint, connection.info.Version = []byte(mountPoint), []byte(version)
 	connection.sampler.Store(&sample)
+	for _, node := range connection.GetConfig().GetSite(connection.identity.Site).Nodes {
+		if connection.getPeer(node.Number, transport.LaneControl).GetConn() != nil {
+			connection.dialMountLanes(node.Number)
+		}
+	}
 }
 
 // GetHost returns the name of this machine.

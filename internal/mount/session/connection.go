@@ -232,6 +232,16 @@ func (connection *Connection) handleConnect(conn *transport.Conn, lane transport
 		conn.Send(transport.ServiceShard, session.encodeHello())
 	}
 	connection.scheduleResends(conn.GetPeerIdentity().Node)
+	connection.dialMountLanes(conn.GetPeerIdentity().Node)
+}
+
+// dialMountLanes opens the lanes that every load needs, once a mount has reached node. A farm's handshakes then end while its
+// programs start, and do not compete with their first requests.
+func (connection *Connection) dialMountLanes(node uint32) {
+	if known, _ := connection.GetConfig().GetNode(node); known != nil && connection.sampler.Load() != nil {
+		connection.getPeer(node, laneHeartbeat)
+		connection.getPeer(node, extentrpc.LaneBackground)
+	}
 }
 
 func (connection *Connection) scheduleResends(node uint32) {
