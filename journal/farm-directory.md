@@ -67,4 +67,4 @@ The remaining permission check asks for the whole lease again. The link of the n
 ## Creates beside vanished machines
 With 1,000 mounts, creates had a p99 of 2.2 s while a quarter of the machines vanished. It looked as if the directory waited for dead mounts. But all 228 creates, renames and opens of a machine's own task that took over a second
 ended together with that machine's open of a vanished one's log, and the local trace has no slow request on the directory. That lookup waits 3 s for the fence of the dead writer, and holds the kernel's lock on the directory meanwhile.
-A lookup that did not wait would give the kernel a size that may be wrong. Deferring it to the permission check, as `--on-unreachable wait` does, was not built.
+A lookup that did not wait would give the kernel a size that may be wrong. Deferring it to the permission check, as `--on-unreachable wait` does, was not built. [farm-saves.md](farm-saves.md) has since ended that wait.
