@@ -50,13 +50,13 @@ func (workers *Workers) ListMissingNames(directory uint64) []workingset.NameBloc
 	return nil
 }
 
-// LookUpNames has a worker look up names in the directory at directoryPath, after those of earlier calls. It never blocks.
-func (workers *Workers) LookUpNames(directoryPath string, names []workingset.NameBlock) {
+// LookUpNames has a worker look up names in directory, which is at directoryPath, after those of earlier calls. It never blocks.
+func (workers *Workers) LookUpNames(directory uint64, directoryPath string, names []workingset.NameBlock) {
 	if len(workers.replays) == 0 {
 		workers.retryCount.Store(0)
 	}
 	select {
-	case workers.replays <- &replayedDirectory{path: directoryPath, blocks: names}:
+	case workers.replays <- &replayedDirectory{id: directory, path: directoryPath, blocks: names}:
 		workers.startWorker()
 	default:
 	}
@@ -64,8 +64,21 @@ func (workers *Workers) LookUpNames(directoryPath string, names []workingset.Nam
 
 // replayedDirectory is the task of one worker.
 type replayedDirectory struct {
+	id     uint64
 	path   string
 	blocks []workingset.NameBlock
+}
+
+// isOvertaken reports whether the application has looked up all names of replayed by itself, on a saturated machine. Their
+// replay would start when the application exits, and make umount fail with EBUSY.
+func (workers *Workers) isOvertaken(replayed *replayedDirectory) bool {
+	if workers.retryCount.Load() == 0 {
+		return false
+	}
+	recorded := workers.ListMissingNames(replayed.id)
+	return !slices.ContainsFunc(replayed.blocks, func(block workingset.NameBlock) bool {
+		return block.Numbers&^workingset.GetNumbers(recorded, block) != 0
+	})
 }
 
 // iterateNames ends at the first name that exists now, or that the kernel does not keep.

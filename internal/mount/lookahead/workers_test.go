@@ -43,7 +43,7 @@ func TestSaturatedMachineDelaysReplaysAndDropsOtherTasks(t *testing.T) {
 			UseOwnMount:         func(use func(string) error) error { startCount.Add(1); return use(root) },
 			CountIdleProcessors: func() int { return int(idleCount.Load()) },
 		})
-		workers.LookUpNames(".", workingset.AddName(nil, workingset.Series{Prefix: "name"}, 0))
+		workers.LookUpNames(1, ".", workingset.AddName(nil, workingset.Series{Prefix: "name"}, 0))
 		workers.startWindow([]uint64{1})
 		for _, prefix := range []string{"first", "second"} {
 			for number := range 2 * minRunLength {
@@ -60,11 +60,30 @@ func TestSaturatedMachineDelaysReplaysAndDropsOtherTasks(t *testing.T) {
 			t.Errorf("an idle processor has started %d workers and left %d replays, expected 1 and 0", count, len(workers.replays))
 		}
 		idleCount.Store(0)
-		workers.LookUpNames(".", nil)
+		workers.LookUpNames(1, ".", nil)
 		time.Sleep((maxRetryCount + 1) * retryInterval)
 		idleCount.Store(1)
 		if time.Sleep(time.Minute); startCount.Load() != 1 {
 			t.Error("a replay has started after the end of a long saturation, expected none")
 		}
 	})
+}
+
+func TestDelayedReplayIsOvertakenOnceAllItsNamesAreRecorded(t *testing.T) {
+	workers, replayed := new(Workers), &replayedDirectory{id: 1}
+	names := []string{"tile.1001.tx", "tile.1100.tx"}
+	for _, name := range names {
+		series, number := workingset.ParseName(name)
+		replayed.blocks = workingset.AddName(replayed.blocks, series, number)
+	}
+	workers.retryCount.Store(1)
+	for index, name := range names {
+		workers.RecordMissingName(1, replayed.id, name, true)
+		if actual, expected := workers.isOvertaken(replayed), index == len(names)-1; actual != expected {
+			t.Errorf("isOvertaken() = %t after the lookup of %q, expected %t", actual, name, expected)
+		}
+	}
+	if workers.retryCount.Store(0); workers.isOvertaken(replayed) {
+		t.Error("a replay without a delay is overtaken, although the kernel may have lost its names")
+	}
 }

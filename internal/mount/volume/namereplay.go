@@ -17,7 +17,7 @@ type NameCache interface {
 	ExpectUses(ids []uint64)
 	ListMissingNames(directory uint64) []workingset.NameBlock
 	// LookUpNames looks names up in the background. directoryPath is relative to Config.MountRoot, and may be outdated.
-	LookUpNames(directoryPath string, names []workingset.NameBlock)
+	LookUpNames(directory uint64, directoryPath string, names []workingset.NameBlock)
 }
 
 // nameReplayer implements prefetch.NameReplayer.
@@ -40,7 +40,7 @@ func (replayer nameReplayer) ReplayMissingNames(directory uint64, names []workin
 	}
 	directoryPath, isCached := replayer.source.volume.GetCachedPath(directory)
 	if isCached {
-		replayer.LookUpNames(directoryPath, names)
+		replayer.LookUpNames(directory, directoryPath, names)
 	}
 	return isCached
 }
