@@ -26,6 +26,7 @@ with the site's cache warm. Variants alternated, each was selected by an environ
 
 The chosen rule takes 19% off the time of 16 mounts and 27% off their CPU time, and leaves a single load as it was. A slow `sched_yield` also happens on an idle machine, and that rule then costs a warm load a fifth.
 The count is the whole machine's, so a mount that shares a small cpuset with its callers still polls. Four readers would cost [`hot`](direct-reads.md#hot) a quarter of its rate.
+[saturated-mounts.md](saturated-mounts.md) has the later work on such machines.
 
 ## The planner in a farm
 
