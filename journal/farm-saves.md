@@ -47,6 +47,7 @@ The shard's goroutine needed about 0.9 ms for a frame, of which a third were the
 | The same: the median machine's ten frames | 30.1 s | 25.2 s |
 | 100 mounts without pauses, frames a second | 800 | 680 with 5% steal time, and 800 without the last change |
 
+The run of 1,008 before the changes also lost 3.5 s in its first creates. That was not traced, and did not recur in six runs after them.
 So the rate is **not several times higher** than it was on this machine. The 370 a second were on slower VMs, and may have been all that was offered: with `cef6f777`, those took 430 to 490 a second, at 0.1 s for a frame.
 The last row is limited by the mounts' cores or by the one disk, and seldom has a backlog at the shard. What remains in the goroutine is flat: a fifth is reads of rows, and a sixth allocation.
 It would allow 1,500 frames a second. More needs the files in other shards than their directory, which makes each create and rename a transaction.
