@@ -99,6 +99,16 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Scale](scale.md)
 - [A farm on separate machines](farm-on-machines.md)
 - [A farm that fills the nodes' links, and its repeated prefetches](send-gate.md)
+- [A mount on a saturated machine](saturated-mounts.md)
+- [What a replay requests, and in which order](replay-requests.md)
+- [A launch in the shards: enrollments, and what else grows with the mounts](registry-batches.md)
+- [Overwrites at a quota](quota-overwrites.md)
+- [What passes a backlog of prefetches](prefetch-lanes.md)
+- [The saves of 1,000 machines](farm-saves.md)
+- [The farm's launch, after its feedback loops](farm-launch.md)
+- [Telling the WAN from a busy node](false-stalls.md)
+- [Refusals and lost leases at a cold site](cold-site-leases.md)
+- [Batched reads, and which node serves them](batched-reads.md)
 - [Scheduled snapshots](protection.md)
 - [Sealed trees](sealed-trees.md)
 - [Seeded simulation](seeded-simulation.md)
@@ -450,6 +460,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Bug 773: four statements in the documents were false or incomplete](bugs/773-statements-about-space-and-upgrades.md)
 - [Bug 311: the dirty pages of a paused mount outlasted their lease](bugs/311-dirty-pages-of-a-paused-mount.md)
 - [545: restored bytes counted as free](bugs/545-restored-bytes-count-as-free.md)
+- [Bug 607: refusals and saves waited behind their mount's prefetches](bugs/607-calls-behind-prefetches.md)
 - [Bug 780: a restart without root uncovered the local directory](bugs/780-restart-without-root.md)
 - [801: the import deleted intact replicas](bugs/801-import-deletes-replicas.md)
 - [802: extent groups left offline disks without their data](bugs/802-offline-replicas-abandoned.md)
@@ -488,6 +499,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Bug 852: a new directory inherited a revoked default ACL](bugs/852-outdated-inheritance.md)
 - [Bug 853: a node with an empty disk served an evicted certificate](bugs/853-eviction-after-start.md)
 - [Bug 854: set-ID bits were cleared or kept by the wrong user's rights](bugs/854-set-id-bits.md)
+- [Bug 855: `rm -r` removed a mount point through a bind mount](bugs/855-mount-point-in-other-bind-mount.md)
 - [Bug 856: long paths made a tree command hang, and took gigabytes](bugs/856-long-paths-in-tree-commands.md)
 - [Bug 858: a killed `roamfs rm -r` went on removing after its exit](bugs/858-killed-tree-command.md)
 - [Bug 860: a quota emptied an overwritten file, and refused truncations](bugs/860-quota-and-truncation.md)
@@ -522,7 +534,13 @@ Each file has one decision or bug, with the options, their measurements and what
 - [961: after an upgrade, a replacement disk was refused](bugs/961-replacement-disk-is-refused-after-upgrade.md)
 - [An unlock succeeded although the stores under its lock were discarded](bugs/873-unlock-hides-loss.md)
 - [The fix of 873 let a reader in WAL mode mix two snapshots](bugs/873-wal-reader-loses-snapshot.md)
+- [Bug 890: vanished writers stop the saves of their site](bugs/890-vanished-writers-hold-the-budget.md)
+- [Bug 901: one node's crash refused a farm's reads a minute later](bugs/901-stale-redirect.md)
+- [Bug 902: a loader with several threads fetched its scene four times](bugs/902-scene-fetched-several-times.md)
+- [Bug 903: a node's backlog of replies had no memory limit](bugs/903-backlog-without-memory-limit.md)
+- [Bug 904: a mount took a busy node for the WAN, and prefetched more](bugs/904-busy-node-taken-for-the-wan.md)
 - [Bug 924, open: commands can stop a shard's deletions for 90 s](bugs/924-commands-delay-deletions.md)
+- [Bug 925: a clock that was ahead exposed a trash entry](bugs/925-clocks-expose-trash-entry.md)
 - [Bug 940: `restore --force` failed beside an unreachable file](bugs/940-forced-restore-in-cut.md)
 - [Bug 941: `prefetch --files-from` ran out of descriptors](bugs/941-prefetch-descriptors.md)
 - [Bug 942: a larger overwrite with `O_SYNC` left a file empty at a quota](bugs/942-synchronous-overwrite-at-quota.md)
@@ -544,7 +562,8 @@ Each file has one decision or bug, with the options, their measurements and what
 - [967: a discard took the directories of entries that stayed](bugs/967-discard-removes-directories-of-kept-entries.md)
 - [968: a small lack discarded a whole tree whose copy was in the trash too](bugs/968-discard-of-shared-entries-frees-nothing.md)
 - [969, 970: a restore confused a move of its top with a change of permissions](bugs/969-move-of-the-top-counts-as-exposure.md)
-- [971, 972 (open): paths after a seal, and the order of truncations](bugs/971-open-limits-of-trash-paths-and-order.md)
+- [Bug 971: trash entries from before a seal did not follow a rename](bugs/971-rename-after-seal-hides-entries.md)
+- [Bug 972: truncations of two files with one name were ordered by clocks](bugs/972-truncations-follow-clocks.md)
 - [973: `link` gave `ENOENT` after the removal of a name that another mount had added](bugs/973-link-fails-after-unlink-of-remote-link.md)
 - [980: a lost share mode discarded mapped stores](bugs/980-lost-share-mode-discards-stores.md)
 - [981: `site remove` listed a closed file for good](bugs/981-closed-file-blocks-site-remove.md)
@@ -555,3 +574,6 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Bug 991: in a cut, a site's own file was refused beside a locked remote mapping](bugs/991-own-file-refused-in-cut.md)
 - [Bug 992: each access visited all locked and mapped files of its mount](bugs/992-locked-mappings-slow-reads.md)
 - [Bug 993: a process lost its stores for another one's lock on another file](bugs/993-unrelated-process-loses-stores.md)
+- [Bug 995: a command removed the wrong file from a covered working directory](bugs/995-link-below-covered-directory.md)
+- [Bug 996: the removal of a sealed tree followed a symbolic link](bugs/996-removal-of-sealed-tree-follows-link.md)
+- [Bug 997: a cluster restore readmitted an evicted certificate](bugs/997-restore-undoes-eviction.md)
