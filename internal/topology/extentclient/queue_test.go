@@ -292,12 +292,11 @@ func (site cutSite) CallNode(ctx context.Context, node uint32, lane transport.La
 	if response, err := site.modelSite.CallNode(callContext, node, lane, parts...); time.Now().Before(site.cutTime) {
 		return response, err
 	}
-	select {
-	case <-time.After(time.Until(site.cutTime.Add(extentrpc.MaxDetectionDelay))):
-		return nil, net.ErrClosed
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	// With the race detector, concurrent selects on expired timers crash package synctest.
+	connection, closeConnection := context.WithDeadline(ctx, site.cutTime.Add(extentrpc.MaxDetectionDelay))
+	defer closeConnection()
+	<-connection.Done()
+	return nil, net.ErrClosed
 }
 
 func TestPromotedReadsAreRefusedInTime(t *testing.T) {
