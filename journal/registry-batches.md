@@ -60,12 +60,12 @@ A late mount paid that for each directory of its path, 5.4 s before its first op
 With the changes above, 1,000 machines at a cold site cost each node about 1,000 applied entries in the first 7 s, where each enrollment alone would have been 77,000.
 Shards, Raft and heartbeats had about 60 ms of the nodes' profiles per mount, and the nodes were 45% idle. Yet 220 Loads per mount were pending until second 5.
 
-**Wrong guess.** I looked for a queue in the shards. The dumps showed 25,000 Loads per node that waited for one WAN reply per shard. Those 7 MB were queued on the link among 56 MB of pages, in one run while the pacer had fallen to 4 MB/s.
+**Wrong guess.** I looked for a queue in the shards. The dumps showed 25,000 Loads per node that waited for one WAN reply per shard. Those 7 MB were queued on the link among 56 MB of pages, in one run while the pacer had fallen to 4 MB/s. The replay's window and the pacer were fixed for that.
 The mounts' replies then waited in the nodes' backlogs, as up to 550 MB of copies of the same files. They were a third of all allocated bytes.
 
 | Change | Gain |
 |---|---|
-| On a link, the messages of a prefetch pass its calls, which keep every fifth chunk | The last reply leaves after 9 MB instead of up to 63, by calculation |
+| On a link, the messages of a prefetch pass its calls, which keep every fifth chunk: `caeab344` | **Reverted.** The last reply would leave after 9 MB instead of a window of 21, which is 0.1 s by calculation. But `bench regression mount/loads/unseen` took 1.12, 1.05 and 1.08 times as long, in either role. An unseen scene probably needs the pages with its references before the guessed metadata, which a gateway cannot tell from a replay's. |
 | A reply refers to the cached inline content | A typical one of 24 KB takes 0.7 KB and 3 us instead of 24 KB and 5 to 13 us. The runs of 100 clients varied too much to show it. |
 | Compress the replies to mounts | Not built. The scene's small files are binary, and MinLZ saves 3%. |
 

@@ -13,15 +13,8 @@ const maxPriorityCount = 1 << 15
 
 // classRanks orders the classes. Rank 0 is sent first.
 var classRanks = [classCount]int{
-	pb.Class_CLASS_CONTROL: 0, pb.Class_CLASS_DEMAND: 1, pb.Class_CLASS_PREFETCH: 3, pb.Class_CLASS_SPECULATIVE: 4, pb.Class_CLASS_MIGRATION: 5,
+	pb.Class_CLASS_CONTROL: 0, pb.Class_CLASS_DEMAND: 1, pb.Class_CLASS_PREFETCH: 2, pb.Class_CLASS_SPECULATIVE: 3, pb.Class_CLASS_MIGRATION: 4,
 }
-
-const (
-	// prefetchMessageRank is that of the messages of CLASS_PREFETCH, which carry metadata. An application needs that before
-	// the file data of the calls, and all mounts of a site wait for one copy.
-	prefetchMessageRank = 2
-	rankCount           = classCount + 1
-)
 
 func isHigherClass(class, other pb.Class) bool { return classRanks[class] < classRanks[other] }
 

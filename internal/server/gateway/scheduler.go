@@ -19,8 +19,6 @@ const (
 	starvationPeriod = 32
 	// After maxOvertakeCount short transfers have overtaken the long ones of their class, those get every second chunk.
 	maxOvertakeCount = 16
-	// The calls of CLASS_PREFETCH get every prefetchCallPeriod-th chunk while its messages wait.
-	prefetchCallPeriod = 5
 )
 
 // transfer is a payload that is queued or partly sent. head.offset is the length already sent.
@@ -48,13 +46,6 @@ func (t *transfer) dropReference() {
 	}
 }
 
-func (t *transfer) getRank() int {
-	if t.head.class == pb.Class_CLASS_PREFETCH && t.head.kind == kindMessage {
-		return prefetchMessageRank
-	}
-	return classRanks[t.head.class]
-}
-
 func (t *transfer) isSent() bool { return t.head.offset == t.head.totalLength }
 
 // takeChunk returns the frame of the next maxLength bytes, and a reference that the caller must release.
@@ -74,12 +65,12 @@ func (t *transfer) takeChunk(maxLength int) [][]byte {
 	return append(parts, trailer)
 }
 
-// scheduler orders the transfers of one session: by rank, then short before long, then by arrival.
+// scheduler orders the transfers of one session: by class, then short before long, then by arrival.
 type scheduler struct {
-	queues     [2 * rankCount]list.List
+	queues     [2 * classCount]list.List
 	classBytes [classCount]int
 	// overtakeCounts has, by rank, the short transfers that have left since the queue of the long ones was last empty.
-	overtakeCounts [rankCount]int
+	overtakeCounts [classCount]int
 	// repetitionKeys has those of the queued transfers.
 	repetitionKeys map[uint64]struct{}
 	chunkCount     int
@@ -89,9 +80,9 @@ type scheduler struct {
 
 func (s *scheduler) getQueue(t *transfer) *list.List {
 	if t.head.totalLength <= maxShortLength {
-		return &s.queues[2*t.getRank()]
+		return &s.queues[2*classRanks[t.head.class]]
 	}
-	return &s.queues[2*t.getRank()+1]
+	return &s.queues[2*classRanks[t.head.class]+1]
 }
 
 func getQueuedCost(t *transfer) int {
@@ -125,7 +116,7 @@ func (s *scheduler) removeTransfer(t *transfer) {
 	delete(s.repetitionKeys, t.head.repetitionKey)
 	s.getQueue(t).Remove(t.element)
 	s.classBytes[t.head.class] -= getQueuedCost(t)
-	if rank := t.getRank(); s.queues[2*rank+1].Len() == 0 {
+	if rank := classRanks[t.head.class]; s.queues[2*rank+1].Len() == 0 {
 		s.overtakeCounts[rank] = 0
 	} else if t.head.totalLength <= maxShortLength {
 		s.overtakeCounts[rank]++
@@ -164,11 +155,6 @@ func (s *scheduler) isEmpty() bool { return s.getFirst() == nil }
 func (s *scheduler) selectNext() (t *transfer) {
 	if s.chunkCount++; s.chunkCount%starvationPeriod != 0 {
 		first, index := s.findFirst(0)
-		if index/2 == prefetchMessageRank && s.chunkCount%prefetchCallPeriod == 0 {
-			if next, nextIndex := s.findFirst(2 * classRanks[pb.Class_CLASS_PREFETCH]); next.head.class == pb.Class_CLASS_PREFETCH {
-				first, index = next, nextIndex
-			}
-		}
 		if s.chunkCount%2 == 1 && s.overtakeCounts[index/2] >= maxOvertakeCount {
 			return s.queues[index|1].Front().Value.(*transfer)
 		}

@@ -85,27 +85,6 @@ func TestSpeculativeClassIsBetweenPrefetchAndMigration(t *testing.T) {
 	}
 }
 
-func TestPrefetchedMetadataPassesQueuedFileDataWithoutStarvingIt(t *testing.T) {
-	const pageCount, replyCount = 1000, 200
-	var s scheduler
-	for index := range pageCount + replyCount {
-		kind := kindResponse
-		if index >= pageCount {
-			kind = kindMessage
-		}
-		s.addTransfer(newTransfer(envelope{kind: kind, class: pb.Class_CLASS_PREFETCH}, transport.NewPayload(testData[:1])))
-	}
-	sentCounts := map[frameKind]int{}
-	for sentCounts[kindMessage] < replyCount {
-		next := s.selectNext()
-		s.removeTransfer(next)
-		sentCounts[next.head.kind]++
-	}
-	if count := sentCounts[kindResponse]; count < replyCount/5 || count > replyCount/3 {
-		t.Fatalf("%d responses were sent before the last of %d later messages, expected %d to %d", count, replyCount, replyCount/5, replyCount/3)
-	}
-}
-
 func FuzzParseEnvelope(f *testing.F) {
 	compressed, _ := compressPayload(make([]byte, minCompressedLength))
 	f.Add(slices.Concat(envelope{kind: kindMessage, isCompressed: true, source: 1, via: 3}.wrapPayload(transport.NewPayload(compressed)).Parts...))
