@@ -21,7 +21,7 @@ The mount's lookahead and its second reader were built for idle machines, where 
 
 A machine is saturated while `/proc/loadavg`, sampled every 5 ms, has as many runnable threads as processors.
 
-- The lookahead starts no prediction and no window of attributes then, and leaves out its own busy workers when it counts. A working set's names wait for up to 20 s, because a mount of a cold site is idle while its data arrives.
+- The lookahead starts no prediction and no window of attributes then, and leaves out its own workers when it counts. It takes a machine with fewer than eight cores for one with eight. A working set's names wait for up to 20 s, because a mount of a cold site is idle while its data arrives.
   Those that the application has looked up meanwhile are left out.
 - After 64 requests of which no two overlapped, the second reader sleeps on a timer instead of on the device, where a request woke it whenever the first was still writing its reply.
 - On any machine, a reader calls `runtime.Gosched` after each 128 requests. The runtime takes the processor from a goroutine that it has not scheduled for 10 ms, even in a system call,
@@ -59,6 +59,20 @@ Each change by itself, with eight machines on eight cores of a busy host. The tw
 | `GOMAXPROCS=1`; 3 | 8.5, 7.8; 9.3, 9.3 | 8.2, 8.3; 8.1, 8.4 | No. With 3 it is worth another try, but the mount would have to change it as the load changes. |
 | Huge pages for the heap; also for the code (one machine on one core) | 5.8, 6.5; 5.7, 7.1 | 5.7, 6.5; 5.8, 7.2 | No |
 | 16 lookahead workers under `SCHED_BATCH`; on one core (two machines on two cores, one after another) | 8.4 | 8.8; 10.7 | No |
+
+### A lone load on a small machine
+
+The first version slowed it down, because the mount took its own threads for the load. Seconds of four runs on four or eight cores of a busy host, with as many OpenUSD threads and texture workers.
+A sampler gave the mount the runnable threads of those cores alone.
+
+| Rule | Texture paths, 4 cores | 8 cores | Whole load, 4 cores | 8 cores |
+|---|---|---|---|---|
+| Never saturated, beside the next row | 0.6 to 0.8 | 0.3 to 0.4 | 3.3 to 4.3 | 2.4 to 3.2 |
+| Only workers that have a task are left out | 1.4 to 2.5 | 0.5 to 0.8 | 4.0 to 5.8 | 2.2 to 3.5 |
+| Never saturated, beside the next row | 0.4 to 0.8 | 0.4 to 0.6 | 4.6 to 5.3 | 3.8 to 4.7 |
+| **All workers, until 10 ms after a task; at least eight cores** | 0.6 to 1.0 | 0.4 to 0.8 | 4.7 to 6.5 | 4.2 to 5.7 |
+
+The whole load's ranges overlap, but a loss of up to a tenth is not excluded. The tables above precede this rule.
 
 ## What stands in the way
 

@@ -35,7 +35,7 @@ func TestLookupsStopAtAnExistingNameAndAtASymbolicLink(t *testing.T) {
 }
 
 func TestSaturatedMachineDelaysReplaysAndDropsOtherTasks(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minCoreCount))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minAssumedCoreCount))
 	root := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		var idleCount, startCount atomic.Int32
@@ -86,4 +86,18 @@ func TestDelayedReplayIsOvertakenOnceAllItsNamesAreRecorded(t *testing.T) {
 	if workers.retryCount.Store(0); workers.isOvertaken(replayed) {
 		t.Error("a replay without a delay is overtaken, although the kernel may have lost its names")
 	}
+}
+
+// The sample still has both workers after the end of their tasks.
+func TestWorkersDoNotCountTheirOwnLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		workers := &Workers{mount: Mount{CountIdleProcessors: func() int { return -1 }}}
+		workers.runningCount.Store(2)
+		if workers.runTask(func() {}); workers.isSaturated() {
+			t.Error("the machine is saturated at the end of a task, expected one idle processor")
+		}
+		if time.Sleep(maxSampleAge); !workers.isSaturated() {
+			t.Error("workers without a task are still subtracted from the load")
+		}
+	})
 }
