@@ -31,6 +31,10 @@ scenebench on an idle machine of 32 cores, alternately, in seconds. The host dis
 |---|---|---|---|---|---|
 | e8c9515e | 3.46, 3.58, 3.29 | 3.33, 2.64, 2.47 | 27.3, 2.55, 2.38 | 9.67, 8.47, 8.55 | 1.87, 1.47, 1.44 |
 | 3211158f | 3.37, 3.17, 3.40 | 2.41, 2.48, 2.50 | 2.56, 2.62, 2.35 | 8.45, 8.74, 8.45 | 1.58, 1.54, 1.46 |
+| Another seed: e8c9515e | 5.08, 3.42 | 3.81, 2.51 | 2.30, 2.36 | 9.36, 8.56 | 1.81, 1.51 |
+| bd27b298, with all changes above | 3.32, 3.45 | 2.53, 2.59 | 2.24, 2.32 | 8.36, 8.67 | 1.42, 1.36 |
+
+With the second seed, one more run of each timed out while the host was busy, and the first of e8c9515e was disturbed.
 
 ## Wrong guesses
 - **Requests that start in order arrive in order.** Each has its own goroutine, and the pages of a late member went behind all others.
