@@ -62,7 +62,7 @@ That is probably why nodes sent a third of plain TCP. It is shown only in the te
 | 256 KiB | 40 to 140 ms, and polls 5 ms late | **0.03** | 0.79 |
 | 256 KiB | 0 to 400 ms | **0.03** | 0.20 |
 
-When its limit has halved or is at the minimum, the gate now drains its flight and measures the delay behind an empty queue, as BBR does. It keeps 30 ms of queue above that. The drains are the loss in the fourth row, of a run of 4 s.
+When its limit is at the minimum, the gate now drains its flight and measures the delay behind an empty queue, as BBR does. It keeps 30 ms of queue above that. The drains are the loss in the fourth row, of a run of 4 s.
 The last row stays low; the limit of 64 MiB alone would permit 0.45. One admission also covers up to 240 KiB of a connection's frames, which share a system call and are acknowledged at once.
 
 ## What a mount costs a node's transport
@@ -91,6 +91,21 @@ Each node's tunnel used 0.9 of one core and sent 21,000 to 33,000 packets a seco
 | 2,000 of a node's 3,100 handshakes came in seconds 1 to 3, with the first Loads. The second before was nearly idle. | A mount dials the lanes of heartbeats and prefetches as soon as it reaches a node. |
 
 **Wrong guess.** Letting every awaited reply pass the prefetches looked safe. But the misses that late prefetches cause then delay those further. Promoting a whole backlog would bring back bug 607.
+
+## Drains after every halving cost a quarter of the link
+
+The gate first drained whenever its limit had halved, and the table of its model is of that rule. In [a run on slower VMs](farm-launch.md), a node with 50 leaders then needed over 20 s for its 1.5 GB of Load replies, at 60 MB/s.
+To see why, 1,000 Go clients with four threads each ran on 25 VMs against nine of those nodes, whose gates logged their state each second. Plain TCP gave 485 MB/s per node.
+
+| Rule | A second's bytes at a node, over 25 s | The busiest node's Load replies |
+|---|---|---|
+| Drain after a halving; promote messages of up to 112 KiB | Mostly 200 to 450 MB. Most seconds had a drain, and those without one had 460 to 780 MB. | 38 leaders: 940 MB waited, and took 7 s to leave |
+| No drain; promote 120 KiB, or one message of 240 KiB | Mostly 300 to 600 MB | 51 leaders: 935 MB waited, and took 4 s |
+
+These are single runs, and the two changes were not separated. A pause of the VM halves the limit, and a drain then waits for the slowest mount. Acknowledgements that are all slow take the limit to its minimum, so
+the gate now drains only there. In another run, 4,064 of a second's 9,228 promotions stopped at a reply above 112 KiB. One of up to 240 KiB is now promoted. The 56 KiB stay, because an answer waits behind them at each of 1,000 mounts.
+
+**Wrong guess.** The model had late polls and slow acknowledgements, but no pauses, and so put the cost of drains at 7%.
 
 ## The handshakes stay
 

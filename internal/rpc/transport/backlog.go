@@ -11,7 +11,7 @@ const (
 	// One admission covers the waiting frames of a connection up to maxAdmissionLength, or one longer frame. They share a wake-up,
 	// a system call and an acknowledgement, which the mount's kernel would delay for a single segment.
 	maxAdmissionLength = socketBufferLength - recordLength
-	// PromoteBackgroundMessages fills the foreground up to promotionLength, or with one message of up to twice that.
+	// PromoteBackgroundMessages fills the foreground up to promotionLength, or with one message of up to maxAdmissionLength.
 	promotionLength = 56 << 10
 	// maxNoticeTicks is how long the notice of a background call waits for an admission whose packet it can share.
 	maxNoticeTicks = 5
@@ -213,7 +213,7 @@ func (conn *Conn) PromoteBackgroundMessages() {
 	foreground, background := &w.backlog.foreground, &w.backlog.background
 	for len(background.frames) > 0 && background.frames[0].kind == kindMessage {
 		length := background.frames[0].length
-		if length > 2*promotionLength || foreground.messageBytes > 0 && foreground.messageBytes+length > promotionLength {
+		if length > maxAdmissionLength || foreground.messageBytes > 0 && foreground.messageBytes+length > promotionLength {
 			break
 		}
 		promoted := w.backlog.takeFrame(background, 0)

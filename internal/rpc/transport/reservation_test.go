@@ -169,11 +169,16 @@ func TestForegroundMessagesPassBackgroundOnes(t *testing.T) {
 }
 
 func TestPromotedMessagesAreFewAndPrecedeLaterOnes(t *testing.T) {
+	t.Run("short", func(t *testing.T) { checkPromotionOrder(t, 25<<10, "ab1cd") })
+	t.Run("long", func(t *testing.T) { checkPromotionOrder(t, 200<<10, "a1bcd") })
+}
+
+func checkPromotionOrder(t *testing.T, messageLength int, expected string) {
 	p, received, sent := startPair(t), make(chan byte, 5), make(chan bool)
 	p.client.HandleMessages(serviceCustom, pki.AllRoles, func(_ *transport.Conn, payload []byte) { received <- payload[0] })
 	p.server.HandleMessages(serviceCustom, pki.AllRoles, func(conn *transport.Conn, _ []byte) {
 		for _, name := range []byte("abcd") {
-			conn.SendBackground(serviceCustom, transport.NewPayload(bytes.Repeat([]byte{name}, 25<<10)), 1)
+			conn.SendBackground(serviceCustom, transport.NewPayload(bytes.Repeat([]byte{name}, messageLength)), 1)
 		}
 		conn.PromoteBackgroundMessages()
 		conn.PromoteBackgroundMessages()
@@ -188,7 +193,7 @@ func TestPromotedMessagesAreFewAndPrecedeLaterOnes(t *testing.T) {
 	for range cap(received) {
 		order = append(order, receiveValue(t, received))
 	}
-	if string(order) != "ab1cd" {
-		t.Errorf("the messages arrived in the order %q, expected %q", order, "ab1cd")
+	if string(order) != expected {
+		t.Errorf("the messages arrived in the order %q, expected %q", order, expected)
 	}
 }

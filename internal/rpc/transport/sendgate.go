@@ -15,7 +15,7 @@ const (
 	targetQueueDelay = 30 * time.Millisecond
 	maxFlightTime    = 5 * targetQueueDelay
 	// All three times are in addition to the base delay, in which the fastest connection is acknowledged behind an empty queue. The gate
-	// drains its flight to measure that when the limit has fallen by half, at most every minDrainInterval. It repeats that every
+	// drains its flight to measure that when the limit has fallen to minFlightLimit, at most every minDrainInterval. It repeats that every
 	// maxDrainInterval while the base delay is long.
 	minDrainInterval = 500 * time.Millisecond
 	maxDrainInterval = 3 * time.Second
@@ -94,9 +94,8 @@ type sendGate struct {
 	intervalStart clock.Instant
 	// queueDelay is the shortest wait of a flow for its first acknowledgement since then, up to maxFlightTime.
 	queueDelay, flightTime time.Duration
-	// baseDelay is the least queueDelay, and peakLimit the highest limit, since the latest drain ended at drainTime.
+	// baseDelay is the least queueDelay since the latest drain ended at drainTime.
 	baseDelay  time.Duration
-	peakLimit  int64
 	drainTime  clock.Instant
 	isDraining bool
 	// pollTime is that of the previous poll, or the start of the polling.
@@ -229,7 +228,7 @@ func (gate *sendGate) updateFlows() (sampleCount int) {
 		gate.flightBytes += gate.getChargeLocked(current)
 	}
 	if gate.isDraining && gate.flightBytes == 0 {
-		gate.isDraining, gate.drainTime, gate.baseDelay, gate.peakLimit = false, now, maxFlightTime, 0
+		gate.isDraining, gate.drainTime, gate.baseDelay = false, now, maxFlightTime
 		gate.intervalBytes, gate.intervalStart, gate.queueDelay = 0, now, maxFlightTime
 	}
 	return len(samples)
@@ -247,9 +246,8 @@ func (gate *sendGate) updateLimitLocked(now clock.Instant) {
 	measured := int64(float64(gate.intervalBytes) * float64(gate.baseDelay+gate.flightTime+now.Sub(gate.pollTime)) / float64(elapsed))
 	gate.limit = min(max(measured, gate.limit>>(elapsed/rateInterval), minFlightLimit), maxFlightLimit)
 	gate.intervalBytes, gate.intervalStart, gate.queueDelay = 0, now, maxFlightTime
-	gate.peakLimit = max(gate.peakLimit, gate.limit)
 	sinceDrain := now.Sub(gate.drainTime)
-	gate.isDraining = sinceDrain >= minDrainInterval && gate.limit <= max(gate.peakLimit/2, minFlightLimit) ||
+	gate.isDraining = sinceDrain >= minDrainInterval && gate.limit == minFlightLimit ||
 		sinceDrain >= maxDrainInterval && gate.baseDelay > targetQueueDelay/2
 }
 

@@ -160,6 +160,27 @@ func TestSendGateFillsTheLinkOfBusyMachines(t *testing.T) {
 	}
 }
 
+// A virtual machine's host pauses it often. Each pause lowers the limit, and a drain would wait for the slowest mount.
+func TestSendGateDoesNotDrainAfterAPauseOfItsNode(t *testing.T) {
+	const senderCount, replyCount, replyLength, bytesPerSecond = 1000, 32, 128 << 10, 500e6
+	const pauseCount, runTime, pauseTime, maxAckDelay = 8, 500 * time.Millisecond, 100 * time.Millisecond, 150 * time.Millisecond
+	link := newLinkModel(bytesPerSecond, 2*time.Millisecond)
+	for index := range senderCount {
+		sender := &modelSender{link: link, replyCount: replyCount, replyLength: replyLength, ackDelay: maxAckDelay * time.Duration(index*37%100) / 100}
+		sender.sendReplies()
+	}
+	link.runFor(2 * time.Second)
+	firstPause := link.now
+	for range pauseCount {
+		link.pollTime = link.now.Add(pauseTime)
+		link.runFor(runTime)
+	}
+	if drainTime := link.gate.drainTime; drainTime > firstPause || !link.isPolling || link.maxQueueDelay > maxFlightTime {
+		t.Errorf("the last drain ended %v after the first pause, with isPolling = %t and a queue of up to %v; expected none, true and at most %v",
+			drainTime.Sub(firstPause), link.isPolling, link.maxQueueDelay, maxFlightTime)
+	}
+}
+
 func TestSendGateAdmitsShortRepliesBeforeTheBacklog(t *testing.T) {
 	link := newLinkModel(125e6, time.Millisecond)
 	for range 1000 {
