@@ -89,6 +89,8 @@ type Config struct {
 	OnHealthChange func(*pb.Degradation)
 	OnWriteFailure diskio.FailureHandler
 	ReadMeter      *diskio.ReadMeter
+	// CountLeaderships must not block.
+	CountLeaderships func() map[uint32]int
 	// OnDamage, unless it is nil, gets the first damage of the state database. The node still votes and stores its log,
 	// but an application that has read a damaged row is blocked, and so is Close. The caller must end the process.
 	OnDamage func(error)
@@ -166,7 +168,8 @@ func (host *Host) recoverNode(config Config) error {
 		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance, GetConditions: config.GetConditions, OnHealthChange: config.OnHealthChange,
 		AssessDisk: config.AssessDisk, OnDurable: config.OnDurable, OnIdentityChange: config.OnIdentityChange, AreInSameRack: config.AreInSameRack,
 		IsSiteAdmitted: config.IsSiteAdmitted, HasCurrentPlacements: config.HasCurrentPlacements, NeedsAdmission: config.NeedsAdmission, MayElect: config.MayElect,
-		NewApplication: func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
+		CountLeaderships: config.CountLeaderships,
+		NewApplication:   func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
 	}, core.Environment{Now: clock.Now, TickOrigin: clock.GetTickOrigin(), Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)
 	if err != nil {
 		return errors.Join(fmt.Errorf("recover %q: %w", config.Directory, diskio.MarkContentDamage(err)), host.log.Close())
@@ -240,6 +243,9 @@ func (host *Host) SetRemovedPeers(nodes []uint32) { host.node.SetRemovedPeers(no
 
 // SetPlacement sets the nodes that should hold group; see core.Node.SetPlacement.
 func (host *Host) SetPlacement(group uint32, nodes []uint32) { host.node.SetPlacement(group, nodes) }
+
+// HandOverLeaderships is core.Node.HandOverLeaderships.
+func (host *Host) HandOverLeaderships(groups []uint32) { host.node.HandOverLeaderships(groups) }
 
 // GetStatus returns the state of the node and of its replicas.
 func (host *Host) GetStatus() Status { return host.node.GetStatus() }

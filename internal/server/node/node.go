@@ -307,7 +307,7 @@ func (node *Node) openHost(config *Config) (err error) {
 		Node: node.number, Directory: filepath.Join(config.MetadataDirectory, raftDirectoryName),
 		Peers: node.listSiteNodes(), InitialGroups: initialGroups, Network: node.lan, GetLogLimit: node.getLogLimit, AreInSameRack: node.areInSameRack,
 		NewApplication: node.startApplication, IsReadyToVote: node.learners.isReadyToVote, MayRebalance: node.mayRebalance, Logger: node.logger,
-		GetConditions: node.health.getConditions, OnHealthChange: node.announceHealth, OnWriteFailure: node.health.handleWriteFailure,
+		GetConditions: node.health.getConditions, OnHealthChange: node.announceHealth, OnWriteFailure: node.health.handleWriteFailure, CountLeaderships: node.watcher.CountLeaderships,
 		AssessDisk: node.evidence.assessDisk, OnDurable: node.evidence.recordPosition, OnIdentityChange: func() { sendWakeup(node.announcer.wake) },
 		IsSiteAdmitted: node.admission.isServing, HasCurrentPlacements: node.hasServingMap.Load,
 		MayElect:       node.admission.election.mayElect,
@@ -396,26 +396,22 @@ func (node *Node) Run(ctx context.Context) error {
 func (node *Node) transferLeaderships() {
 	groups := node.announcer.listLedGroups()
 	for deadline := clock.Now().Add(leadershipTransferTimeout); len(groups) > 0 && clock.Now() < deadline; {
-		groups = slices.DeleteFunc(groups, func(number uint32) bool { return !node.advanceTransfer(number) })
+		groups = slices.DeleteFunc(groups, func(number uint32) bool { return !node.isTransferPending(number) })
+		node.host.HandOverLeaderships(groups)
 		// The last pause lets the redirections of requests that were in flight leave the node.
 		time.Sleep(leadershipPollInterval)
 	}
 }
 
-// advanceTransfer returns false if there is nothing left to wait for.
-func (node *Node) advanceTransfer(number uint32) bool {
+// isTransferPending returns false if there is nothing left to wait for.
+func (node *Node) isTransferPending(number uint32) bool {
 	if leader := node.watcher.GetLeader(number); leader != 0 && leader != node.number {
 		return false
 	}
-	group := node.getGroup(number)
-	status := group.GetStatus()
-	successors := listMembers(status, func(member multiraft.Member) bool {
+	status := node.getGroup(number).GetStatus()
+	return !status.IsLeader || slices.ContainsFunc(status.Members, func(member multiraft.Member) bool {
 		return member.Node != node.number && member.IsActive && !member.IsLearner
 	})
-	if len(successors) > 0 {
-		group.TransferLeadership(successors[int(number)%len(successors)])
-	}
-	return len(successors) > 0 || !status.IsLeader
 }
 
 // getGroup requires that the node has held a replica of the group.

@@ -78,6 +78,15 @@ func (watcher *Watcher) GetLeaderAndTerm(group uint32) (node uint32, term uint64
 	return watcher.leaders[index].Load(), watcher.terms[index]
 }
 
+// CountLeaderships returns the number of groups for which GetLeader returns each node. It takes no lock.
+func (watcher *Watcher) CountLeaderships() map[uint32]int {
+	counts := map[uint32]int{}
+	for index := range watcher.leaders {
+		counts[watcher.leaders[index].Load()]++
+	}
+	return counts
+}
+
 // GetDegradation returns the state that node last announced, which is nil for a healthy node.
 func (watcher *Watcher) GetDegradation(node uint32) *pb.Degradation {
 	stored, _ := watcher.degradations.Load(node)

@@ -49,6 +49,9 @@ type Config struct {
 	// MayRebalance delays the return of a leadership to its preferred node. The rules of IsReadyToVote
 	// apply. nil means true.
 	MayRebalance func() bool
+	// CountLeaderships returns a new map with the number of groups that each node of the site leads. It selects the
+	// successors of a handover, and may be outdated. The rules of IsReadyToVote apply. nil means equal numbers.
+	CountLeaderships func() map[uint32]int
 	// AreInSameRack selects the voter that a learner replaces. The rules of IsReadyToVote apply. nil means false.
 	AreInSameRack func(first, second uint32) bool
 	// GetConditions and OnHealthChange connect the node's health.Detector. The rules of IsReadyToVote
@@ -75,6 +78,9 @@ type Config struct {
 func (config Config) addDefaults() Config {
 	if config.AssessDisk == nil {
 		config.AssessDisk = func(diskidentity.DiskHistory) diskidentity.DiskAssessment { return diskidentity.DiskAssessment{} }
+	}
+	if config.CountLeaderships == nil {
+		config.CountLeaderships = func() map[uint32]int { return map[uint32]int{} }
 	}
 	if config.OnDurable == nil {
 		config.OnDurable = func(diskidentity.DiskPosition) {}

@@ -64,36 +64,17 @@ func (node *Node) receiveHealthReport(remote *peer, report *pb.HealthReport) {
 }
 
 func (node *Node) handleHealthChange(degradation *pb.Degradation) {
-	if degradation == nil {
+	switch {
+	case degradation == nil:
 		node.config.Logger.Info("the node is no longer degraded")
-	} else {
+	case node.loggedDegradation == nil || degradation.Cause == pb.HealthCause_HEALTH_CAUSE_WRITE_FAILURE:
 		node.config.Logger.Warn("the node is degraded and hands over its roles", "cause", health.FormatDegradation(degradation))
-		for local := range node.iterateReplicas {
-			if local.leader != nil {
-				local.leader.leaveDegradedNode()
-			}
-		}
+		node.spreadLeaderships((*leader).listFitVoters)
+	default: // The delays of an overloaded machine can change their order at each tick.
+		node.config.Logger.Debug("the cause of the node's degradation has changed", "cause", health.FormatDegradation(degradation))
 	}
+	node.loggedDegradation = degradation
 	if node.config.OnHealthChange != nil {
 		node.config.OnHealthChange(degradation)
-	}
-}
-
-// isFitToLead reports whether remote is a voter that stays, is caught up and is not degraded.
-func (current *leader) isFitToLead(remote *follower) bool {
-	isOutgoing := remote.member.ReplicaId == current.replica.group.state.Membership.OutgoingVoter
-	return !remote.member.IsLearner && !isOutgoing && remote.readySince != 0 && !current.node.health.IsPeerDegraded(getNode(remote.member.ReplicaId))
-}
-
-// leaveDegradedNode starts a transfer if any voter is fit to lead. The groups of a node spread over those voters.
-func (current *leader) leaveDegradedNode() {
-	var targets []*follower
-	for _, remote := range current.followers {
-		if current.isFitToLead(remote) {
-			targets = append(targets, remote)
-		}
-	}
-	if len(targets) > 0 {
-		current.startTransfer(targets[int(current.replica.group.number%uint32(len(targets)))])
 	}
 }

@@ -160,9 +160,6 @@ func (current *leader) runTimer() {
 		current.leaveStalledLog()
 		return
 	}
-	if current.node.isDegraded() {
-		current.leaveDegradedNode()
-	}
 	current.reconcileMembers()
 }
 

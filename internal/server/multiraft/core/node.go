@@ -9,6 +9,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/health"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft/diskidentity"
 )
 
@@ -42,6 +43,8 @@ type Node struct {
 	statusTime    clock.Instant
 	healthTime    clock.Instant // of the last runHealthTick
 	isOddRound    bool          // changes with each round of heartbeats
+
+	loggedDegradation *pb.Degradation // the last argument of handleHealthChange
 }
 
 // NewNode returns a node with the state in recovery. The caller must then call RunTimers.
@@ -149,6 +152,9 @@ func (node *Node) runHeartbeatTimer() {
 		if local.leader != nil {
 			local.leader.runTimer()
 		}
+	}
+	if node.isDegraded() && !node.isLogStalled() {
+		node.spreadLeaderships((*leader).listFitVoters)
 	}
 	if node.identity.HasStartedReplicas() && node.now >= node.statusTime {
 		node.statusTime = node.now.Add(statusInterval - heartbeatInterval/2)

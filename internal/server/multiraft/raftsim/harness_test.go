@@ -110,7 +110,7 @@ func (application *chainApplication) proposeCommand() {
 func newCheckedSite(test *testing.T, seed uint64, nodeCount, groupCount uint32) *checkedSite {
 	site := &checkedSite{test: test, loop: NewLoop(seed), isReadyToVote: true}
 	config := Config{
-		NewApplication: site.newApplication, OnStart: site.setPlacements, AreInSameRack: areInSameRack,
+		NewApplication: site.newApplication, OnStart: site.setPlacements, AreInSameRack: areInSameRack, CountLeaderships: site.countLeaderships,
 		IsReadyToVote: func(_, _ uint32) bool { return site.isReadyToVote },
 		MayRebalance:  func() bool { return !site.delaysRebalancing },
 	}

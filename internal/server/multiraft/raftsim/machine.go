@@ -74,6 +74,7 @@ func (machine *Machine) Start() error {
 		GetConditions:  func() health.Conditions { return machine.Conditions },
 		OnHealthChange: func(degradation *pb.Degradation) { machine.Degradation = degradation },
 	}
+	config.CountLeaderships = site.config.CountLeaderships
 	if isReadyToVote := site.config.IsReadyToVote; isReadyToVote != nil {
 		config.IsReadyToVote = func(group uint32) bool { return isReadyToVote(machine.Node, group) }
 	}

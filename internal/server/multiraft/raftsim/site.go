@@ -21,6 +21,8 @@ type Config struct {
 	IsReadyToVote func(node, group uint32) bool
 	// MayRebalance is core.Config.MayRebalance. It may be nil.
 	MayRebalance func() bool
+	// CountLeaderships is core.Config.CountLeaderships. It may be nil.
+	CountLeaderships func() map[uint32]int
 	// AreInSameRack is core.Config.AreInSameRack. It may be nil.
 	AreInSameRack func(first, second uint32) bool
 	// OnStart, if set, runs at each start of a node, for example to set the placements.
