@@ -194,7 +194,7 @@ func (current *leader) sendHeartbeats() {
 
 // selectSkippedFollower returns the follower that needs no heartbeat in this round, or nil. Two idle voters
 // take turns: either one renews the lease and blocks an election, so both still happen in every round.
-// An unanswered heartbeat or a new entry ends that.
+// An unanswered heartbeat or a new entry ends that. So does a late round, since the skipped follower could cease to be active.
 func (current *leader) selectSkippedFollower() *follower {
 	needsHeartbeat := func(remote *follower) bool {
 		return remote.member.IsLearner || remote.confirmedTime < remote.sentTime || remote.sentCommitIndex < current.replica.lastIndex
@@ -203,11 +203,14 @@ func (current *leader) selectSkippedFollower() *follower {
 		return nil
 	}
 	// Groups with the same followers skip the same node, which then gets no envelope.
-	first, second := current.followers[0], current.followers[1]
-	if getNode(first.member.ReplicaId) < getNode(second.member.ReplicaId) == current.node.isOddRound {
-		return first
+	first, skipped := current.followers[0], current.followers[1]
+	if getNode(first.member.ReplicaId) < getNode(skipped.member.ReplicaId) == current.node.isOddRound {
+		skipped = first
 	}
-	return second
+	if current.node.now.Sub(skipped.sentTime) >= 2*heartbeatInterval {
+		return nil
+	}
+	return skipped
 }
 
 func (current *leader) receiveHeartbeatReply(reply *pb.RaftHeartbeatReply) {

@@ -127,3 +127,15 @@ func TestHandoverSpreadsLeaderships(t *testing.T) {
 		}
 	}
 }
+
+// The followers of an idle group get heartbeats in turns, so late rounds could leave only one of them active.
+func TestStarvedNodeSpreadsIdleLeaderships(t *testing.T) {
+	site := startRingSite(t, 10)
+	site.loop.RunFor(2 * time.Second)
+	expectedPeakCount := site.computeMinPeakCount([]uint32{1})
+	newStarvation(280*time.Millisecond, 20*time.Millisecond).inject(site, site.GetMachine(1))
+	site.loop.RunFor(5 * time.Second)
+	if counts := site.countLeaderships(); counts[1] > 0 || slices.Max(slices.Collect(maps.Values(counts))) > expectedPeakCount {
+		site.failTest("the leadership counts are %v, expected none at node 1 and at most %d elsewhere", counts, expectedPeakCount)
+	}
+}
