@@ -72,6 +72,38 @@ A mount still sends two heartbeats a second to each node, which is 250 in such a
 
 Two runs with 1,000 mounts and all of these had no failed load, and no leader stepped down. The pacer still [fell once](wan-pacing.md#a-short-foreign-queue-before-the-first-bulk).
 
+## The successors of a handover
+
+In a later run with 1,000 mounts, two adjacent nodes of ten were degraded. Two others then led 54 and 50 shards while the rest kept 26, and those two delayed the whole launch.
+
+On the [ring](replica-placement.md), the followers of a node's shards are at distances 1 and 2, or 3 and 4. The shard's number modulo 2 chose between the two. With an even number of nodes, nearly all shards of one node have the same parity,
+so only two of its four successors took any. The node before it has the other parity, and so chose the same two. SIGTERM had a copy of that rule, which did not avoid degraded nodes either.
+
+Now each shard goes to the fit voter that has announced the fewest leaderships, counting the transfers in progress. Shards with a single such voter choose first.
+Only the leaving node's choice changes: the placement, the messages and the return to the preferred node are the same, so older nodes have nothing to undo.
+
+The table has the most leaderships of any node in `TestHandoverSpreadsLeaderships`, with 256 shards. The second node leaves 0.2 s after the first; ranges cover both orders.
+
+| Nodes | Nodes that leave | Degraded, by parity | Degraded, now | Lowest that the voters allow | Crashed (one seed) |
+|---|---|---|---|---|---|
+| 10 | One | 40 | 33 | 33 | 35 |
+| 10 | Two adjacent | 53 | 43 to 46 | 39 | 39 to 40 (a) |
+| 10 | Two at distance 2 | 51 | 40 | 40 | 40 (a) |
+| 40 | One | 10 | 9 | 9 | 9 |
+| 40 | Two adjacent | 13 | 11 to 12 | 10 | 10 to 12 (a) |
+
+(a) Some shards have no majority.
+
+Elections after a crash are decided by random timeouts, and were left alone. Two adjacent nodes miss the optimum because the first does not anticipate the second. A second transfer would correct that, but ends the shard's leases again.
+A hash of the shard's number was not built: it ignores what the successors already lead. More than four successors would need another placement, and more heartbeats.
+
+With real processes, one node of this version beside nine of `e8c9515e` left its successors with 33, 32, 32 and 31 at SIGTERM; an old one left 40, 25, 38 and 25. No count changed in the next 8 s.
+**A wrong guess** was that this also held for a starved node: it left 40, 25, 26 and 37. The followers of an idle shard get heartbeats in turns, so with rounds of 250 ms one of them was never active.
+A late round now skips neither, and the same run gave 33, 32, 32 and 31.
+
+The log of the large run also repeated the warning about the handover whenever the cause changed, 15 times in 30 s. A change moves no role and does not extend the hold time by itself. It costs one small update to each node and mount and a probe
+to each other site, at most ten times a second, which keeps the cause in `status` current. Only the first cause and a failed write are warnings now.
+
 ## What remains
 
 - In one of those runs, the gateway's node was degraded in the first seconds, for an apply lag of 0.44 s and then a scheduling delay of 11.6 against 2.9 ms. It moved too little file data for the grace of 10 s.
