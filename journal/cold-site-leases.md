@@ -41,7 +41,7 @@ So nothing had failed. The run queue delayed Raft's replies beyond the leader le
 | No session is closed during a lapse of the leader lease, or for 1 s after it. | Recalls wait for expiries, not for that. | |
 | A Load goes to a suspect peer unless the link is cut, and waits up to 3 s until its grants are renewed. | A new leader is suspect to its peer too. After a node's crash, 3,600 fragments had stayed without a grant; then 3. | Renewing a suspect peer that reports a backlog. Each of the owner's saves would wait 3 s for it. |
 | A suspect peer gets extra heartbeats only over a link that is cut or flaps. | The sites received 9,400 and 8,300 of them in 4 s instead of 4,100. | |
-| The egress tells its site when either gateway is overloaded. Short silences then do not add up to a cut. | Only a node's own starvation had that effect, so an idle node could refuse for its gateway's. This is from reading. | |
+| The egress tells its site when either gateway is overloaded. Short silences then do not add up to a cut. [One pause does not count](bugs/926-pause-hides-flapping.md). | Only a node's own starvation had that effect, so an idle node could refuse for its gateway's. This is from reading. | |
 | When a session ends, a mount that is prefetching asks for that shard's recent leases in one Load, without content. | A crash ended 370 leases per client. Their Loads took up to 1.4 s, in which a client missed 2 to 4. | Handing the lease table to the successor. It does nothing for a crash, or for the site's own leases from the owner. |
 | After 256 Loads in a second, a node returns no leadership for 20 s, and at most 2 minutes. | Each return ends the leases once more. Beside a slow node, 25 returned during the load before, and none after. | Balancing by load. |
 | A prefetch is first repeated after 3 s instead of 1 s. A shard without a session gets no heartbeat for the first second of a prefetch. | Each pending Load cost its leader two heartbeats that the node could not answer, and one that tested for a loss. | |

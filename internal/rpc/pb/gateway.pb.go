@@ -406,9 +406,11 @@ type GatewayEcho struct {
 	// is_suspended means that the sender's site does not serve from the sender's disk.
 	IsSuspended bool `protobuf:"varint,5,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	// host_delay_ns is how long the goroutines of the sender's process have lately waited to run.
-	HostDelayNs   int64 `protobuf:"varint,6,opt,name=host_delay_ns,json=hostDelayNs,proto3" json:"host_delay_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HostDelayNs int64 `protobuf:"varint,6,opt,name=host_delay_ns,json=hostDelayNs,proto3" json:"host_delay_ns,omitempty"`
+	// has_repeated_stalls states that host_delay_ns is not the result of a single pause.
+	HasRepeatedStalls bool `protobuf:"varint,7,opt,name=has_repeated_stalls,json=hasRepeatedStalls,proto3" json:"has_repeated_stalls,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GatewayEcho) Reset() {
@@ -481,6 +483,13 @@ func (x *GatewayEcho) GetHostDelayNs() int64 {
 		return x.HostDelayNs
 	}
 	return 0
+}
+
+func (x *GatewayEcho) GetHasRepeatedStalls() bool {
+	if x != nil {
+		return x.HasRepeatedStalls
+	}
+	return false
 }
 
 // GatewayReport is a node's view of one link for which it acts as gateway.
@@ -643,7 +652,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\bcontacts\x18\x01 \x03(\v2\x16.roamfs.GatewayContactR\bcontacts\x12\x1f\n" +
 	"\vis_degraded\x18\x02 \x01(\bR\n" +
 	"isDegraded\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x03R\x06number\"\xd3\x01\n" +
+	"\x06number\x18\x03 \x01(\x03R\x06number\"\x83\x02\n" +
 	"\vGatewayEcho\x12\x1d\n" +
 	"\n" +
 	"arrival_ns\x18\x01 \x01(\x03R\tarrivalNs\x12%\n" +
@@ -652,7 +661,8 @@ const file_gateway_proto_rawDesc = "" +
 	"isDegraded\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x03R\x06number\x12!\n" +
 	"\fis_suspended\x18\x05 \x01(\bR\visSuspended\x12\"\n" +
-	"\rhost_delay_ns\x18\x06 \x01(\x03R\vhostDelayNs\"\xdd\x01\n" +
+	"\rhost_delay_ns\x18\x06 \x01(\x03R\vhostDelayNs\x12.\n" +
+	"\x13has_repeated_stalls\x18\a \x01(\bR\x11hasRepeatedStalls\"\xdd\x01\n" +
 	"\rGatewayReport\x12.\n" +
 	"\x06direct\x18\x01 \x01(\v2\x16.roamfs.GatewayContactR\x06direct\x12.\n" +
 	"\x06onward\x18\x02 \x03(\v2\x16.roamfs.GatewayContactR\x06onward\x12(\n" +

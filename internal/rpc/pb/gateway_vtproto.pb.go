@@ -185,6 +185,7 @@ func (m *GatewayEcho) CloneVT() *GatewayEcho {
 	r.Number = m.Number
 	r.IsSuspended = m.IsSuspended
 	r.HostDelayNs = m.HostDelayNs
+	r.HasRepeatedStalls = m.HasRepeatedStalls
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -632,6 +633,16 @@ func (m *GatewayEcho) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasRepeatedStalls {
+		i--
+		if m.HasRepeatedStalls {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HostDelayNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostDelayNs))
 		i--
@@ -987,6 +998,9 @@ func (m *GatewayEcho) SizeVT() (n int) {
 	}
 	if m.HostDelayNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostDelayNs))
+	}
+	if m.HasRepeatedStalls {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1822,6 +1836,26 @@ func (m *GatewayEcho) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRepeatedStalls", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRepeatedStalls = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2888,6 +2922,26 @@ func (m *GatewayEcho) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRepeatedStalls", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRepeatedStalls = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

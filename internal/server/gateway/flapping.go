@@ -12,9 +12,9 @@ import (
 // minOutage is the shortest silence that an egress counts as an outage.
 const minOutage = idleProbeTicks*tickInterval + outage.MinDelay
 
-// recordHostDelay takes the sum of the delays at both ends of a session.
-func (l *link) recordHostDelay(now, delay time.Duration) {
-	if hostDelayFactor*delay >= outage.MinDelay {
+// recordHostDelay takes the sum of the delays at both ends of a session. A single pause explains no later silence.
+func (l *link) recordHostDelay(now, delay time.Duration, hasRemoteRepeatedStalls bool) {
+	if hostDelayFactor*delay >= outage.MinDelay && (hasRemoteRepeatedStalls || l.gateway.hostDelay.hasRepeatedStalls(now)) {
 		l.overloadEnd.Store(int64(now + outage.Window))
 	}
 }

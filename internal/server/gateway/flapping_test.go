@@ -28,7 +28,7 @@ func TestOutagesAddUpToARefusal(t *testing.T) {
 			for ; refusal == 0 && g.getTime() < time.Minute; time.Sleep(tickInterval) {
 				if phase := g.getTime() % (test.outage + test.contact); phase == 0 || phase > test.outage {
 					l.noteRoundTrip(g.getTime())
-					l.recordHostDelay(g.getTime(), test.hostDelay)
+					l.recordHostDelay(g.getTime(), test.hostDelay, true)
 				}
 				if l.recordOutage() != nil && errors.Is(l.checkReachability(), ErrUnreachable) {
 					refusal = g.getTime()
@@ -42,6 +42,49 @@ func TestOutagesAddUpToARefusal(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyRepeatedStallsOverloadALink(t *testing.T) {
+	for name, test := range map[string]struct {
+		stall, gap         time.Duration
+		stallCount         int
+		isOverloadExpected bool
+	}{
+		"short pause":     {350 * time.Millisecond, 0, 1, false},
+		"long pause":      {time.Minute, 0, 1, false},
+		"separate pauses": {350 * time.Millisecond, 3 * time.Second, 10, false},
+		"overload":        {200 * time.Millisecond, tickInterval, 3, true},
+		"long stalls":     {2 * time.Second, time.Second, 3, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g := &Gateway{site: 1, startTime: time.Now()}
+			l := newLink(g, 2)
+			measureAfter := func(delay time.Duration) {
+				time.Sleep(tickInterval + delay)
+				g.hostDelay.startMeasurement(g.getTime)
+				synctest.Wait()
+				l.recordHostDelay(g.getTime(), g.hostDelay.getDelay(g.getTime()), false)
+			}
+			for range test.stallCount {
+				measureAfter(test.stall)
+				for range max(test.gap/tickInterval, 1) {
+					measureAfter(0)
+				}
+			}
+			if l.hasOverloadedEnd() != test.isOverloadExpected {
+				t.Errorf("%s: hasOverloadedEnd is %t, expected %t", name, l.hasOverloadedEnd(), test.isOverloadExpected)
+			}
+		})
+	}
+}
+
+func TestRepeatedStallsOfTheRemoteEndOverloadALink(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 1, testShape)
+	c.waitUntil("site 1 takes the link for overloaded", func() bool {
+		c.nodes[21].RecordInterfaceDelay(200 * time.Millisecond)
+		return c.nodes[11].IsLinkOverloaded(2)
+	})
 }
 
 func TestCallsKeepTheRelayWhileALinkFlaps(t *testing.T) {

@@ -5,10 +5,20 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/outage"
 )
 
-// hostDelayDecayTime is the time constant with which a measured delay is forgotten.
-const hostDelayDecayTime = time.Second
+const (
+	// hostDelayDecayTime is the time constant with which a measured delay is forgotten.
+	hostDelayDecayTime = time.Second
+	// A stall is a delay that reaches the threshold of link.recordHostDelay if both ends have it.
+	minStallDuration = outage.MinDelay / hostDelayFactor / 2
+	// Stalls are repeated from minStallCount, with at most maxStallGap between two. With longer gaps, they cannot add up to a cut.
+	minStallCount = 3
+	maxStallGap   = outage.Window - fragment.CutTimeout
+)
 
 // hostDelayMeter measures how long a goroutine of this process waits to run. Probes, chunks and echoes wait
 // as long at an overloaded node, for up to seconds, and the pacer would take that for a queue of the link.
@@ -19,6 +29,9 @@ type hostDelayMeter struct {
 	// dueTime is when the oldest unfinished measurement should have ended.
 	dueTime     time.Duration
 	isMeasuring bool
+	// stallCount counts the latest series of stalls, which ended at stallEnd.
+	stallCount int
+	stallEnd   time.Duration
 }
 
 // getDelay includes a measurement that is overdue, so it covers the start of an overload.
@@ -37,7 +50,25 @@ func (m *hostDelayMeter) getDelayLocked(now time.Duration) time.Duration {
 func (m *hostDelayMeter) recordDelay(now, delay time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.recordDelayLocked(now, delay)
+}
+
+func (m *hostDelayMeter) recordDelayLocked(now, delay time.Duration) {
 	m.peak, m.peakTime = max(m.getDelayLocked(now), delay), now
+	if delay < minStallDuration {
+		return
+	}
+	if now-delay-m.stallEnd > maxStallGap {
+		m.stallCount = 0
+	}
+	m.stallCount, m.stallEnd = m.stallCount+1, now
+}
+
+// hasRepeatedStalls distinguishes an overload from one pause of the process, after which getDelay is as high.
+func (m *hostDelayMeter) hasRepeatedStalls(now time.Duration) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.stallCount >= minStallCount && now-m.stallEnd <= maxStallGap
 }
 
 // RecordInterfaceDelay takes the time for which this machine's packets wait behind its traffic to mounts. Those to other sites wait
@@ -60,7 +91,7 @@ func (m *hostDelayMeter) startMeasurement(getTime func() time.Duration) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		now := getTime()
-		m.peak, m.peakTime = m.getDelayLocked(now), now
+		m.recordDelayLocked(now, now-m.dueTime)
 		m.isMeasuring, m.dueTime = false, now+tickInterval
 	}()
 }

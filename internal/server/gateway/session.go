@@ -131,7 +131,7 @@ func (s *session) isUsable() bool { return s.isDialler() || !s.isRemoteSuspended
 func (s *session) receiveEcho(conn *transport.Conn, echo *pb.GatewayEcho) error {
 	now, retransmittedBytes := s.gateway.getTime(), getRetransmittedBytes(conn)
 	hostDelay := s.gateway.hostDelay.getDelay(now) + time.Duration(echo.GetHostDelayNs())
-	s.link.recordHostDelay(now, hostDelay)
+	s.link.recordHostDelay(now, hostDelay, echo.GetHasRepeatedStalls())
 	s.mutex.Lock()
 	previousRate := s.pacer.rate
 	s.pacer.jitter.setHostDelay(hostDelay)
@@ -304,6 +304,7 @@ func (s *session) receiveSignal(conn *transport.Conn, signal *pb.GatewaySignal) 
 		echo := &pb.GatewayEcho{
 			Number: body.Probe.GetNumber(), ArrivalNs: int64(now), ReceivedBytes: s.receivedBytes.Load(), IsDegraded: s.gateway.isDegraded(s.gateway.node),
 			IsSuspended: s.gateway.isSuspended.Load(), HostDelayNs: int64(s.gateway.hostDelay.getDelay(now)),
+			HasRepeatedStalls: s.gateway.hostDelay.hasRepeatedStalls(now),
 		}
 		sendSignal(conn, &pb.GatewaySignal{Body: &pb.GatewaySignal_Echo{Echo: echo}})
 		if contacts := body.Probe.GetContacts(); len(contacts) > 0 && s.isUsable() {
