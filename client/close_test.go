@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/guhl-pictures/roamfs/client"
 	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 )
 
 func TestCloseSavesEachWriteThatSucceeds(t *testing.T) {
@@ -212,4 +214,24 @@ func TestCloseReportsItsDeadline(t *testing.T) {
 	expired, cancel := context.WithTimeout(ctx, 0)
 	defer cancel()
 	requireError(t, far.Close(expired), context.DeadlineExceeded)
+}
+
+// A shard logs each mount that its node counts as a candidate, and its next leader waits for those.
+func TestNodesOmitClosedClientsOfAnOpenConnection(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{SiteCount: 1, ShardCount: 1})
+	connection, err := client.Connect(getConfig(cluster, 1))
+	requireSuccess(t, err)
+	defer connection.Close()
+	waitForMountCount := func(expected uint32) {
+		cluster.WaitUntil(fmt.Sprintf("each node counts %d mounts", expected), func() bool {
+			nodes := cluster.Admin.GetStatus(t.Context()).Sites[0].Nodes
+			return len(nodes) > 0 && !slices.ContainsFunc(nodes, func(node admin.NodeStatus) bool { return node.MountCount != expected })
+		})
+	}
+	first, second := connection.NewClient(client.Options{}), connection.NewClient(client.Options{})
+	waitForMountCount(2)
+	requireSuccess(t, first.Close(t.Context()))
+	waitForMountCount(1)
+	requireSuccess(t, second.Close(t.Context()))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 )
 
 // closeTimeout limits the wait for the shards' confirmation of Close. Without it the leases expire.
@@ -76,11 +77,17 @@ func (session *Session) Close() {
 	}) {
 		close(session.closed)
 		session.connection.removeSession(session)
+		// Each node has had the greeting, and would list the mount as a candidate for as long as the connection lasts.
+		session.connection.broadcastFrame(transport.ServiceShard, encodeMessage(&pb.Message{From: session.getAddress(), IsClosed: true}))
 	}
 }
 
+func (session *Session) getAddress() *pb.Address {
+	return &pb.Address{Site: session.connection.identity.Site, Mount: session.GetMountID()}
+}
+
 func (session *Session) encodeHello() []byte {
-	return encodeMessage(&pb.Message{From: &pb.Address{Site: session.connection.identity.Site, Mount: session.GetMountID()}, Client: session.connection.info})
+	return encodeMessage(&pb.Message{From: session.getAddress(), Client: session.connection.info})
 }
 
 // LogRefusal logs, at a limited rate, why a request about id fails with EHOSTUNREACH. ownerSite is

@@ -366,6 +366,8 @@ type Message struct {
 	Format uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	// client is present only in a mount's greeting, which has no body.
 	Client *ClientInfo `protobuf:"bytes,270,opt,name=client,proto3" json:"client,omitempty"`
+	// is_closed, in a message without a body, states that the mount has ended, although its connection may stay open.
+	IsClosed bool `protobuf:"varint,271,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Reply
@@ -528,6 +530,13 @@ func (x *Message) GetClient() *ClientInfo {
 		return x.Client
 	}
 	return nil
+}
+
+func (x *Message) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -5957,7 +5966,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xf3\x11\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\x91\x12\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -5977,7 +5986,8 @@ const file_message_proto_rawDesc = "" +
 	"compressed\x18o \x01(\fR\n" +
 	"compressed\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12+\n" +
-	"\x06client\x18\x8e\x02 \x01(\v2\x12.roamfs.ClientInfoR\x06client\x12%\n" +
+	"\x06client\x18\x8e\x02 \x01(\v2\x12.roamfs.ClientInfoR\x06client\x12\x1c\n" +
+	"\tis_closed\x18\x8f\x02 \x01(\bR\bisClosed\x12%\n" +
 	"\x05reply\x18\x10 \x01(\v2\r.roamfs.ReplyH\x00R\x05reply\x12\"\n" +
 	"\x04read\x18\x11 \x01(\v2\f.roamfs.ReadH\x00R\x04read\x12.\n" +
 	"\bmutation\x18\x12 \x01(\v2\x10.roamfs.MutationH\x00R\bmutation\x121\n" +

@@ -31,10 +31,12 @@ type mountTable struct {
 	mutex        sync.RWMutex
 	connByRoute  map[mountRoute]*transport.Conn
 	routesByConn map[*transport.Conn][]mountRoute
+	// closedRoutes has the keys of connByRoute whose mount has sent pb.Message.is_closed.
+	closedRoutes map[mountRoute]bool
 }
 
 func newMountTable() *mountTable {
-	return &mountTable{connByRoute: map[mountRoute]*transport.Conn{}, routesByConn: map[*transport.Conn][]mountRoute{}}
+	return &mountTable{connByRoute: map[mountRoute]*transport.Conn{}, routesByConn: map[*transport.Conn][]mountRoute{}, closedRoutes: map[mountRoute]bool{}}
 }
 
 // getConn returns the connection of route, else the mount's other one, else nil.
@@ -72,13 +74,13 @@ func (table *mountTable) isBound(route mountRoute, conn *transport.Conn) bool {
 	return table.connByRoute[route] == conn
 }
 
-// listMountIDs leaves out the clients that take the scheduled snapshots.
+// listMountIDs leaves out the closed clients, and those that take the scheduled snapshots.
 func (table *mountTable) listMountIDs() []uint64 {
 	table.mutex.RLock()
 	defer table.mutex.RUnlock()
 	mounts := make([]uint64, 0, len(table.connByRoute)/2)
 	for route, conn := range table.connByRoute {
-		if !route.isHeartbeat && !conn.IsNodeClient() {
+		if !route.isHeartbeat && !table.closedRoutes[route] && !conn.IsNodeClient() {
 			mounts = append(mounts, route.mount)
 		}
 	}
@@ -113,7 +115,20 @@ func (table *mountTable) bindRoute(route mountRoute, conn *transport.Conn) error
 // bindSender binds the route of a message that arrived on conn. A probe is answered on either route.
 func (table *mountTable) bindSender(message *pb.Message, conn *transport.Conn) error {
 	mount := message.From.Mount
-	return table.bindRoute(mountRoute{mount, message.IsPeriodic || message.GetReply() != nil && table.isBound(mountRoute{mount, true}, conn)}, conn)
+	route := mountRoute{mount, message.IsPeriodic || message.GetReply() != nil && table.isBound(mountRoute{mount, true}, conn)}
+	err := table.bindRoute(route, conn)
+	if err == nil && message.IsClosed {
+		table.markClosed(route)
+	}
+	return err
+}
+
+func (table *mountTable) markClosed(route mountRoute) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.connByRoute[route] != nil {
+		table.closedRoutes[route] = true
+	}
 }
 
 func (table *mountTable) unbindConn(conn *transport.Conn) {
@@ -122,6 +137,7 @@ func (table *mountTable) unbindConn(conn *transport.Conn) {
 	for _, route := range table.routesByConn[conn] {
 		if table.connByRoute[route] == conn {
 			delete(table.connByRoute, route)
+			delete(table.closedRoutes, route)
 		}
 	}
 	delete(table.routesByConn, conn)
