@@ -75,7 +75,7 @@ func (env *environment) GetLastReceipt(node uint32) (lastReceipt clock.Instant) 
 		return 0
 	}
 	for _, lane := range []transport.Lane{transport.LaneControl, laneHeartbeat} {
-		if conn := env.connection.getPeer(node, lane).GetConn(); conn != nil {
+		if conn := env.connection.getPeer(node, lane).GetConn(); conn != nil && conn.HasReceivedFrame() {
 			lastReceipt = max(lastReceipt, conn.GetLastReceipt())
 		}
 	}

@@ -47,6 +47,8 @@ type liveness struct {
 	partialRequestBudget atomic.Pointer[requestBudget]
 	// hasDecrypted is set by each received part of a frame, and cleared by each tick.
 	hasDecrypted atomic.Bool
+	// hasReceivedFrame is set with hasDecrypted, and never cleared.
+	hasReceivedFrame atomic.Bool
 	// minTimeoutTicks is from SetMinSilenceTimeout.
 	minTimeoutTicks atomic.Int32
 	// owedTicks counts the ticks for which an answer has been owed. Every sent frame resets it.
@@ -72,6 +74,7 @@ func (l *liveness) noteSent(kind frameKind) {
 func (l *liveness) noteReceived(kind frameKind) {
 	if !l.hasDecrypted.Load() {
 		l.hasDecrypted.Store(true)
+		l.hasReceivedFrame.Store(true)
 	}
 	if l.isAnswerExpected.Load() {
 		l.isAnswerExpected.Store(false)
@@ -80,6 +83,9 @@ func (l *liveness) noteReceived(kind frameKind) {
 		l.isAnswerOwed.Store(true)
 	}
 }
+
+// HasReceivedFrame reports whether the peer is known to accept this end. In TLS 1.3, a dial succeeds before the peer checks the certificate.
+func (conn *Conn) HasReceivedFrame() bool { return conn.liveness.hasReceivedFrame.Load() }
 
 // HasUnreadBytes reports whether the peer has answered, and the reader goroutine is waiting for a processor.
 func (conn *Conn) HasUnreadBytes() bool {
