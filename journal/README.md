@@ -543,6 +543,9 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Bug 917 (open): an evicted mount blocks its calls for a minute](bugs/917-evicted-mount-blocks.md)
 - [Bug 924, open: commands can stop a shard's deletions for 90 s](bugs/924-commands-delay-deletions.md)
 - [Bug 925: a clock that was ahead exposed a trash entry](bugs/925-clocks-expose-trash-entry.md)
+- [Bug 926: a gateway's short pause delayed refusals on a flapping link](bugs/926-pause-hides-flapping.md)
+- [Bug 927: closed Go clients delayed changes after a failover](bugs/927-closed-clients-stay-candidates.md)
+- [Bug 928: an evicted mount blocked its calls for a minute](bugs/928-evicted-mount-blocks-calls.md)
 - [Bug 940: `restore --force` failed beside an unreachable file](bugs/940-forced-restore-in-cut.md)
 - [Bug 941: `prefetch --files-from` ran out of descriptors](bugs/941-prefetch-descriptors.md)
 - [Bug 942: a larger overwrite with `O_SYNC` left a file empty at a quota](bugs/942-synchronous-overwrite-at-quota.md)
