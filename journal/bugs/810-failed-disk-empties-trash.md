@@ -15,4 +15,6 @@ may leave 10% available, and a node discards below 12%. While a disk may return,
 With only that, one of six runs lost 5 entries. The failed node had repaired the second disk's replicas onto the first, which had returned, and so no longer counted that disk as awaited. It now does while it is offline
 (`TestNodeAwaitsAnOfflineDiskWhoseReplicasItHasRepaired`). Eight runs with both changes lost nothing. A group that is far larger than its estimate can still cross that margin. On a fuller site, the third replica of a few more groups waits for the disk, or for `replacement_timeout`.
 
-**Open.** With one failed disk, an independent tester lost 2 to 10 of 49 entries in six of ten runs on two busy cores. The repair filled the node's other disk to the end.
+**A third cause.** With one failed disk, an independent tester lost 2 to 10 of 49 entries in six of ten runs on two busy cores. Concurrent repairs passed the check of the headroom together, and anti-entropy had none,
+so they filled the node's other disk and discarded for more. While a disk may return, each such copy now reserves its space with a headroom of 2%, and never discards (`TestRestoreLeavesAHeadroomWhileADiskMayReturn`).
+Before, three of four runs lost 4 to 14 entries. Afterwards, eleven runs with one disk and three with two lost none.

@@ -185,12 +185,17 @@ func (service *Service) handlePut(put *pb.ExtentPut, request *pb.ExtentRequest) 
 
 // storeReplica makes a verified whole extent durable on this node.
 func (service *Service) storeReplica(put *pb.ExtentPut, run block.Run) error {
-	claim := put.Claim
 	release, err := service.reserveAtCostOfTrash(int64(len(run.Data)), put.HeadroomPercent)
 	if err != nil {
 		return err
 	}
 	defer release()
+	return service.storeReservedReplica(put, run)
+}
+
+// storeReservedReplica is storeReplica for a caller that has reserved the space of run.
+func (service *Service) storeReservedReplica(put *pb.ExtentPut, run block.Run) error {
+	claim := put.Claim
 	// Unknown fields would make the record header unbounded.
 	extent := &pb.Extent{Mount: claim.Extent.Mount, Sequence: claim.Extent.Sequence, Length: claim.Extent.Length, Site: claim.Extent.Site, Epoch: claim.Extent.Epoch}
 	voters := extentrpc.MoveLast(extentrpc.OrderVoters(service.client.GetReplicas(extent), block.GetID(extent)), service.config.Shards.IsDegraded)

@@ -132,7 +132,12 @@ func (service *Service) restoreReplica(claim *pb.ExtentClaim, fill func(block.Ru
 		if service.isLearnerWithoutHeadroom(claim.Extent) {
 			return nil, extentrpc.ErrNoSpace
 		}
-		if err := service.storeReplica(&pb.ExtentPut{Claim: claim, Class: pb.Class_CLASS_MIGRATION}, run); err != nil {
+		release, err := service.reserveForRestore(int64(len(run.Data)))
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		if err := service.storeReservedReplica(&pb.ExtentPut{Claim: claim, Class: pb.Class_CLASS_MIGRATION}, run); err != nil {
 			return nil, err
 		}
 		service.counters.repairedCount.Add(1)

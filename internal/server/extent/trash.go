@@ -138,6 +138,15 @@ func (service *Service) reserveAtCostOfTrash(byteCount int64, headroomPercent ui
 	return release, err
 }
 
+// reserveForRestore reserves the space of a replica that the node copies from its siblings. While a disk may return, that
+// discards nothing, and leaves sitemap.MinCopyHeadroomPercent, so that discardTrashInAdvance and the saves need no discard either.
+func (service *Service) reserveForRestore(byteCount int64) (release func(), err error) {
+	if service.awaitsDisk() {
+		return service.space.reserveReplica(byteCount, sitemap.MinCopyHeadroomPercent)
+	}
+	return service.reserveAtCostOfTrash(byteCount, 0)
+}
+
 // makeCopyHeadroom reports whether the node has sitemap.MinCopyHeadroomPercent available, if need be after a discard.
 func (service *Service) makeCopyHeadroom() (hasHeadroom bool) {
 	service.retryWithDiscards(spaceTarget{measureLevel: service.space.measureDataLevel, headroomPercent: sitemap.MinCopyHeadroomPercent}, func() bool {

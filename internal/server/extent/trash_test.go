@@ -4,7 +4,10 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/discard"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
@@ -45,6 +48,28 @@ func TestNodeWithoutAnOnlineDiskSelectsNoTrash(t *testing.T) {
 	t.Parallel()
 	service, trash := startNodeWithTrash(t, func(config *ServiceConfig) { config.Disks = []string{"/dev/null/disk"} })
 	_, err := service.reserveAtCostOfTrash(100_000, 0)
+	requireError(t, err, extentrpc.ErrNoSpace)
+	requireError(t, service.discardTrashInAdvance(t.Context()), nil)
+	requireEqual(t, "the selections for extents", trash.extentDemandCount.Load(), 0)
+}
+
+func TestRestoreLeavesAHeadroomWhileADiskMayReturn(t *testing.T) {
+	t.Parallel()
+	const capacityBytes, extentLength = 64 << 20, 4<<20 - 32<<10
+	service, trash := startNodeWithTrash(t, func(config *ServiceConfig) {
+		useSeparateDisk(config)
+		config.Disks, config.CapacityBytes, config.ReplacementTimeout = append(config.Disks, "/dev/null/disk"), capacityBytes, time.Hour
+	})
+	service.trash.offlineSince.Store(int64(clock.Now()))
+	requireEqual(t, "awaitsDisk", service.awaitsDisk(), true)
+	var err error
+	for sequence := uint64(1); err == nil; sequence++ {
+		extent := newTestExtent(1, sequence, extentLength)
+		err = service.restoreReplica(extent.claim, func(run block.Run) error {
+			run.CopyFrom(block.NewRun(block.GetID(extent.claim.Extent), extent.data))
+			return nil
+		})
+	}
 	requireError(t, err, extentrpc.ErrNoSpace)
 	requireError(t, service.discardTrashInAdvance(t.Context()), nil)
 	requireEqual(t, "the selections for extents", trash.extentDemandCount.Load(), 0)
