@@ -76,6 +76,7 @@ func TestSealOfTreeWithSealedTreesAndOutsideLinks(t *testing.T) {
 	requireError(t, user.Seal(ctx, "/library", withCopy), syscall.EINVAL)
 	requireSuccess(t, user.Symlink(ctx, "v2", "/library/latest"))
 	requireError(t, user.RemoveSealed(ctx, "/library/latest"), syscall.ENOTDIR)
+	requireError(t, user.RemoveSealed(ctx, "/library/latest/."), syscall.EBUSY)
 	requireSuccess(t, user.Remove(ctx, "/library/latest"))
 	requireSuccess(t, user.RemoveSealed(ctx, "/library/v2"))
 	requireSuccess(t, errors.Join(user.Seal(ctx, "/library", withCopy), user.WriteFile(ctx, "/outside", []byte("changed"), 0o644),

@@ -89,7 +89,7 @@ func TestCommandFollowsALinkBelowACoveredWorkingDirectory(t *testing.T) {
 func TestRemovalOfASealedTreeRefusesASymbolicLink(t *testing.T) {
 	top := startTreeCluster(t, 1).GetPath("vancouver-1")
 	requireScript(t, top, `mkdir v1; "$0" seal v1; ln -s v1 latest`)
-	for _, path := range []string{"latest", "latest/"} {
+	for _, path := range []string{"latest", "latest/", "latest/.", "latest//././"} {
 		expectScriptFailure(t, top, 0, `"$0" unseal --remove `+path, "is a symbolic link")
 	}
 	requireScript(t, top, `"$0" unseal --remove v1`)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -57,6 +58,9 @@ You must be able to read each file and directory, and without --as to write it, 
 	return command
 }
 
+// trailingDotComponents matches the slashes and "." components that make the kernel follow a final symbolic link.
+var trailingDotComponents = regexp.MustCompile(`(/\.?)+$`)
+
 func newUnsealCommand() *cobra.Command {
 	var parameters control.UnsealParameters
 	command := &cobra.Command{
@@ -72,7 +76,7 @@ You must own the top directory or have sealed it, and every site with a copy mus
 			outcome := "is writable"
 			if parameters.Remove {
 				outcome = "is removed"
-				if _, err := os.Readlink(strings.TrimRight(arguments[0], "/")); err == nil {
+				if _, err := os.Readlink(trailingDotComponents.ReplaceAllString(arguments[0], "")); err == nil {
 					return fmt.Errorf("%q is a symbolic link; --remove needs the path of the tree itself: %w", arguments[0], syscall.ENOTDIR)
 				}
 			}

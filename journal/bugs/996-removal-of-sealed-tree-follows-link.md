@@ -4,7 +4,7 @@
 
 **Cause.** Both resolved their path as `unseal` does.
 
-**Fix.** Both give `ENOTDIR` for a symbolic link, as `rmdir` does.
+**Fix.** Both give `ENOTDIR` for a symbolic link, as `rmdir` does. The command also refuses `latest/.`: the kernel resolves that to the target, but `rmdir` and `rm -r` refuse it.
 
 **Cost.** One `readlink` in the command.
 
