@@ -558,8 +558,12 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Bug 949: `protect` and `unseal` added any tree to a full quota](bugs/949-scheduled-snapshot-enters-quota.md)
 - [Bug 950: a restarted node served extents to an evicted mount](bugs/950-extents-after-missed-eviction.md)
 - [Bug 951: tree commands acted on covered files after a remote rename](bugs/951-renamed-mount-point.md)
-- [Bug 952: a truncated sparse file is exempt from byte quotas (open)](bugs/952-truncated-file-ends-quota.md)
+- [Bug 952: a truncated sparse file was exempt from byte quotas](bugs/952-truncated-file-ends-quota.md)
 - [Bug 953: the snapshot that the repair named was moved seconds later](bugs/953-named-snapshot-moves.md)
+- [Bug 954: at a quota, a confirmed truncation was not saved](bugs/954-confirmed-truncation-is-not-saved.md)
+- [Bug 955: at a quota, emptying a log failed its writer for good](bugs/955-log-truncation-fails-writer.md)
+- [Bug 956: at a quota, the trash entry of an overwrite named root](bugs/956-overwrite-is-attributed-to-root.md)
+- [Bug 957: at a quota, an earlier close saved the next overwrite's truncation](bugs/957-earlier-close-saves-truncation.md)
 - [962: going back to format 4's program during an import deleted replicas](bugs/962-rollback-during-import-deletes-replicas.md)
 - [963: a failed disk whose replicas had been copied blocked a rebuild](bugs/963-repaired-disk-blocks-rebuild.md)
 - [964, 965: a disk whose reads block stopped `fsck` and the node's start](bugs/964-stalled-disk-hangs-fsck-and-start.md)

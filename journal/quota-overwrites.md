@@ -6,7 +6,8 @@ A larger overwrite then replaced a saved file by a prefix, or by nothing ([942](
 **Rule.** At a byte quota, a truncation to 0 bytes that is the first change through a descriptor is an unsaved change, like a write. The owner gets it with the new bytes, and accepts both or neither.
 
 The mount marks that truncation with `starts_overwrite`, which the owner refuses only at a reached limit. Below it, nothing changes. The kernel sends `O_TRUNC` as a truncation by path,
-so the mount relates it to the latest `open` by the same thread. A wrong guess only saves a truncation earlier or later.
+so the mount relates it to the latest `open` by the same thread, if that thread still waits in an open.
+Without such proof, or if it removes refused writes, a truncation is saved at once. Saving it late on a guess broke P1 ([954](bugs/954-confirmed-truncation-is-not-saved.md)).
 
 | Option | Result |
 |---|---|
@@ -17,7 +18,7 @@ so the mount relates it to the latest `open` by the same thread. A wrong guess o
 | Buffer the truncation (chosen) | Nine kinds of larger overwrite keep the old content, and the others succeed. |
 
 Three commits had to wait for the new bytes: the one before an `O_SYNC` write, the one before an `ftruncate`, and the close of a duplicate, by which a shell and `dd` redirect.
-That close is skipped only while the buffer has no bytes and the process has another descriptor of the file.
+That close is skipped only while the buffer has no bytes and the process has another descriptor of the file's only writable handle.
 
 ## What cannot be kept
 

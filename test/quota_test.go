@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -192,10 +193,53 @@ func TestRefusedOverwriteKeepsTheOldContent(t *testing.T) {
 		harness.RequireNoError(t, file.Truncate(0))
 		expectErrno(t, "a larger size", file.Truncate(400_000), syscall.EDQUOT)
 		expectErrno(t, "the close after it", file.Close(), syscall.EDQUOT)
+		file = openTestFile(t, show+"/"+name, os.O_WRONLY)
+		harness.RequireNoError(t, file.Truncate(0))
+		time.Sleep(100 * time.Millisecond) // Neither the release of the previous handle nor that of its lease may save the truncation.
+		_, err := file.Write(make([]byte, 400_000))
+		expectErrno(t, "the next overwrite", errors.Join(err, file.Close()), syscall.EDQUOT)
 		requireScript(t, show, `cmp `+name+` ../outside/old`)
 
 		requireScript(t, show, `file=`+name+`; head -c 900 ../outside/new >$file; head -c 900 ../outside/new | cmp - $file; cp ../outside/old $file; cmp $file ../outside/old; : >$file`)
 		waitForUsage(t, show+"/"+name, 1, 0, map[string]uint64{})
+	}
+}
+
+// A refused write discards an unsaved truncation, so it shows whether the preceding calls have saved theirs.
+func TestConfirmedTruncationIsSavedAtAQuota(t *testing.T) {
+	const closeWithoutRelease = `sender, receiver = socket.socketpair(); socket.send_fds(sender, [b"x"], [writer]); os.close(writer); writer = socket.recv_fds(receiver, 1, 1)[1][0]`
+	truncations := map[string]string{
+		"path":   `writer = os.open(path, os.O_WRONLY); os.truncate(path, 0)`,
+		"open":   `writer = os.open(path, os.O_WRONLY); os.close(os.open(path, os.O_RDONLY | os.O_TRUNC))`,
+		"exec":   `writer = os.open(path, os.O_WRONLY | os.O_TRUNC); subprocess.run("true", close_fds=False)`,
+		"reader": `os.open(path, os.O_RDONLY); writer = os.open(path, os.O_WRONLY | os.O_TRUNC); ` + closeWithoutRelease,
+		"writer": `os.open(path, os.O_WRONLY); writer = os.open(path, os.O_WRONLY | os.O_TRUNC); ` + closeWithoutRelease,
+	}
+	show := startFullQuota(t, 0, "path:1000", "open:1000", "exec:1000", "reader:1000", "writer:1000")
+	for name, truncation := range truncations {
+		script := fmt.Sprintf(`python3 -c 'import os, socket, subprocess; path = %q; %s; os.write(writer, bytes(2000)); os.close(writer)'`, name, truncation)
+		expectScriptFailure(t, show, 0, script, "uota exceeded")
+		if content, err := os.ReadFile(show + "/" + name); err != nil || strings.Trim(string(content), "\x00") != "" {
+			t.Errorf("the file has its old content after %s, or the read gave %v", truncation, err)
+		}
+	}
+}
+
+func TestTruncationAtAQuotaKeepsTheWriterOfALogUsable(t *testing.T) {
+	show := startFullQuota(t, 0, "log:1000")
+	requireScript(t, show, `python3 -c 'import os; writer = os.open("log", os.O_WRONLY | os.O_APPEND); os.write(writer, b"before")
+os.close(os.open("log", os.O_WRONLY | os.O_TRUNC)); os.write(writer, b"after"); os.close(writer)'; test "$(cat log)" = after`)
+}
+
+func TestTrashNamesTheUserOfAnOverwriteAtAQuota(t *testing.T) {
+	const uid = 1001
+	show := startFullQuota(t, 1000)
+	requireScript(t, show, `chmod 666 scene; chmod 777 . ../outside`)
+	if output, isSuccess := runScript(show, uid, `echo new >scene; "$0" trash restore scene --as ../outside/scene`); !isSuccess {
+		t.Errorf("the overwrite or the restore by user %d failed: %s", uid, output)
+	}
+	if entries := listTrash(t, show); len(entries) != 1 || entries[0].ByUID != uid {
+		t.Errorf("the trash has %+v, expected one entry by user %d", entries, uid)
 	}
 }
 

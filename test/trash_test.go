@@ -21,6 +21,7 @@ import (
 type trashEntry struct {
 	ID, Path, Type, Reason string
 	Size                   uint64
+	ByUID                  uint32 `json:"by_uid"`
 }
 
 func buildTrashTopology(siteCount int) *sim.Topology {

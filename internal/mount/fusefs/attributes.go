@@ -13,6 +13,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -193,7 +194,7 @@ func (fs *fileSystem) applyChange(request request, change *pb.SetAttributes) (vo
 	if input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request); change.Size != nil && change.IsOpen {
 		ctx = fs.getHandle(input.Fh).BindTruncation(ctx)
 	} else if change.Size != nil {
-		ctx = volume.WithTruncatingThread(request.addDescriptorCheck(ctx), request.Pid)
+		ctx = volume.WithDescriptorCheck(fs.addCallingThread(ctx, request), func() bool { return procfs.Thread(request.Pid).LacksDescriptor(request.id) })
 	}
 	return fs.backend.SetAttributes(ctx, caller, request.id, change)
 }

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
@@ -42,10 +45,34 @@ func (request request) getReadContext() context.Context {
 	return prefetch.WithThread(uninterruptible, request.Pid)
 }
 
-// addDescriptorCheck is volume.WithDescriptorCheck for the thread and the file of request.
-func (request request) addDescriptorCheck(ctx context.Context) context.Context {
+// addCallingThread is volume.WithCallingThread for the thread and the file of request. The result is valid until the reply.
+func (fs *fileSystem) addCallingThread(ctx context.Context, request request) context.Context {
+	return volume.WithCallingThread(ctx, volume.CallingThread{ID: request.Pid, IsInOpen: request.isInOpen, HasWritableDescriptor: func() bool {
+		return fs.hasWritableDescriptor(request)
+	}})
+}
+
+// isInOpen reports whether the thread of request is known to wait in a call that opens a file.
+func (request request) isInOpen() bool {
+	// These are open(2) and creat(2) of x86-64, and those two and openat(2) of 32-bit programs on x86 and Arm. None truncates in another ABI.
+	otherOpenNumbers := []int{2, 85, 5, 8, 295, 322}
+	call, err := procfs.Thread(request.Pid).WaitForSystemCall()
+	return err == nil && (call.Number == unix.SYS_OPENAT || call.Number == unix.SYS_OPENAT2 || slices.Contains(otherOpenNumbers, call.Number))
+}
+
+// hasWritableDescriptor reports whether the thread of request is known to have a writable descriptor of its file.
+func (fs *fileSystem) hasWritableDescriptor(request request) bool {
 	thread, file := procfs.Thread(request.Pid), request.id
-	return volume.WithDescriptorCheck(ctx, func() bool { return thread.LacksDescriptor(file) })
+	return procfs.InspectUnlessExecuting(thread, func() bool { // execve(2) waits for the closes of O_CLOEXEC.
+		for descriptor := range thread.IterateDescriptors {
+			if fs.isThreadDescriptorOf(thread, descriptor, file) {
+				if _, flags, err := thread.ReadDescriptor(descriptor); err == nil && flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+					return true
+				}
+			}
+		}
+		return false
+	}, func(bool) {})
 }
 
 // errLookUpAgain is an ESTALE that beginMutation has already recorded.

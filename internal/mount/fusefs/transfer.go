@@ -132,7 +132,11 @@ func (fs *fileSystem) readSubmittedWrites(thread procfs.Thread, count, address u
 
 // isDescriptorOf reports whether descriptor of the thread of request is known to refer to the file of request.
 func (fs *fileSystem) isDescriptorOf(request request, descriptor uint32) bool {
-	status, err := procfs.Thread(request.Pid).StatDescriptor(descriptor)
+	return fs.isThreadDescriptorOf(procfs.Thread(request.Pid), descriptor, request.id)
+}
+
+func (fs *fileSystem) isThreadDescriptorOf(thread procfs.Thread, descriptor uint32, file uint64) bool {
+	status, err := thread.StatDescriptor(descriptor)
 	major, minor := fs.device.GetNumber()
-	return err == nil && int(status.Dev_major) == major && int(status.Dev_minor) == minor && status.Ino == request.id
+	return err == nil && int(status.Dev_major) == major && int(status.Dev_minor) == minor && status.Ino == file
 }

@@ -163,9 +163,19 @@ func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials,
 		volume.truncateAllocation(id, change)
 		return volume.GetAttributes(ctx, id)
 	}
+	reply, err := volume.sendAttributes(ctx, caller, id, change)
+	if change.StartsOverwrite && errors.Is(err, syscall.EDQUOT) {
+		reply, err = overwriter.retryRefusedTruncation(ctx, caller, change)
+	}
+	if err != nil {
+		return Attributes{}, err
+	}
+	volume.truncateAllocation(id, change)
+	return volume.getResultAttributes(ctx, reply, id)
+}
+
+func (volume *Volume) sendAttributes(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetAttributes) (reply *pb.Reply, err error) {
 	mutation := newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_SetAttributes{SetAttributes: change}})
-	var reply *pb.Reply
-	var err error
 	// Under root squash, a later commit of earlier writes would clear the set-ID bits.
 	setsPrivileges := volume.HasRootSquash() && change.GetMode()&(syscall.S_ISUID|syscall.S_ISGID) != 0
 	if !fragment.IsDirectory(id) && (change.Size != nil || change.MtimeNs != nil || setsPrivileges) {
@@ -179,14 +189,7 @@ func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials,
 	} else {
 		reply, err = volume.mutateCreated(ctx, id, mutation)
 	}
-	if overwriter != nil && errors.Is(err, syscall.EDQUOT) {
-		reply, err = nil, overwriter.bufferTruncation(ctx)
-	}
-	if err != nil {
-		return Attributes{}, err
-	}
-	volume.truncateAllocation(id, change)
-	return volume.getResultAttributes(ctx, reply, id)
+	return reply, err
 }
 
 // mutateUnbuffered sends a mutation of file that a later commit of earlier writes would undo.
@@ -219,6 +222,7 @@ func (volume *Volume) mutateUnbuffered(ctx context.Context, file uint64, mutatio
 	defer writer.operation.Unlock()
 	reportLoss := func() {}
 	if refusal != nil {
+		mutation.GetUpdate().GetSetAttributes().StartsOverwrite = false // Only a saved truncation makes the refused bytes obsolete.
 		if reportLoss, err = writer.commitBeforeTruncation(refusal, *size); err != nil {
 			return nil, err
 		}

@@ -124,7 +124,11 @@ func (writer *fileWriter) buildAttempt(mode commitMode, change *pb.ContentChange
 	commit := &pb.CommitWrite{Fence: writer.Fence, Change: change, Release: mode == commitAndRelease && writer.beginRelease()}
 	commit.HasPages = writer.isMapped()
 	if writer.pending == nil {
-		return commitAttempt{mutation: newCommitMutation(writer.state.id, commit), commit: commit}
+		mutation := newCommitMutation(writer.state.id, commit)
+		if change.GetIsReplacement() {
+			mutation.Credentials = writer.truncatingCaller
+		}
+		return commitAttempt{mutation: mutation, commit: commit}
 	}
 	if change == nil {
 		commit.Change = writer.pending.content

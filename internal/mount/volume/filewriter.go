@@ -58,6 +58,8 @@ type fileWriter struct {
 	unsavedHandles map[*Handle]struct{}
 	// changeCount is the number of changes in the buffer.
 	changeCount int
+	// truncatingCaller has made the latest buffered truncation. The trash entry of its commit names that user.
+	truncatingCaller *pb.Credentials
 	// isRejectionReported states that a Sync has failed because the buffer was rejected, and that no change has followed.
 	isRejectionReported bool
 	// hasOnlyUnacknowledgedChange states that the call of the buffer's only change waits for the commit. Its error then loses nothing.

@@ -95,7 +95,7 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 	if err == nil && flags&syscall.O_TRUNC != 0 {
 		startsOverwrite := handle.mayBufferTruncation()
 		if err = handle.truncateAtOpen(ctx, startsOverwrite); startsOverwrite && errors.Is(err, syscall.EDQUOT) {
-			err = handle.bufferTruncation(ctx)
+			err = handle.bufferTruncation(ctx, caller)
 		}
 	}
 	var view session.View
@@ -112,9 +112,8 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 	}
 	_ = handle.checkLocks(view.Inode) // A new handle relies on no lock.
 	handle.lockLossCount, handle.openedVersion = handle.state.getLockLossCount(), view.Inode.GetDataVersion()
-	if handle.thread = prefetch.GetThread(ctx); isWritable(flags) {
-		handle.state.lastWritableHandle.Store(handle)
-	}
+	handle.thread = prefetch.GetThread(ctx)
+	handle.recordOpeningThread()
 	if volume.countOpen(view, isWritable(flags)); flags&syscall.O_ACCMODE != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0 {
 		handle.opened = view.Inode
 		volume.observeAccess(ctx, prefetch.KindOpen, 0, view)
@@ -162,8 +161,8 @@ func getTruncationFailure(ctx context.Context) error {
 
 type descriptorCheckKey struct{}
 
-// WithDescriptorCheck returns a context for a truncation by path or a Flush. lacksDescriptor reports whether the caller is known to
-// have no descriptor of the file, and so no lock on it. It runs only after the loss of a lock, or at a quota.
+// WithDescriptorCheck returns a context for a truncation by path. lacksDescriptor reports whether the caller is known to
+// have no descriptor of the file, and so no lock on it. It runs only after the loss of a lock.
 func WithDescriptorCheck(ctx context.Context, lacksDescriptor func() bool) context.Context {
 	return context.WithValue(ctx, descriptorCheckKey{}, lacksDescriptor)
 }
@@ -235,10 +234,12 @@ func (handle *Handle) saveWrites() error {
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
 	var err error
-	if writer.hasUnsavedState() {
+	switch {
+	case handle.isReleased.Load() && writer.hasOverwriteWithout(handle): // The kernel's release can arrive after the next open.
+	case writer.hasUnsavedState():
 		err = writer.commitOrDiscard(writer.getReleaseMode())
 		handle.hasRefusedClose.Store(session.IsOutcomeUnknown(err))
-	} else if writer.Fence != 0 {
+	case writer.Fence != 0:
 		writer.setTimer(releaseDelay)
 	}
 	return cmp.Or(handle.reportFailure(), err)

@@ -25,7 +25,7 @@ type inodeState struct {
 	referenceCount, openCount int
 	// writableCount counts the handles that are open for writing.
 	writableCount atomic.Int32
-	// lastWritableHandle is the latest of those that Open has returned, or nil if that is released.
+	// lastWritableHandle is the latest of those that Open has returned, or nil if that is released or its thread has opened the file again.
 	lastWritableHandle atomic.Pointer[Handle]
 	// storerCount counts those that are also open for reading, and so can back a writable mapping. storers has each such *Handle as a key.
 	storerCount atomic.Int32

@@ -5,6 +5,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/format"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -29,10 +30,10 @@ func (exposure pathExposure) mayFollow(entry *pb.TrashEntry) bool {
 // findTrashedDirectory returns the directory in which mutation may add a trash entry, or 0.
 func (volume *Volume) findTrashedDirectory(mutation *pb.Mutation) uint64 {
 	update := mutation.GetUpdate()
-	switch attributes := update.GetSetAttributes(); {
+	switch {
 	case mutation.GetRename() != nil:
 		return mutation.GetRename().TargetDirectory
-	case update.GetAcquireWrite().GetTruncate() || attributes != nil && attributes.Size != nil && *attributes.Size == 0:
+	case state.TruncatesToZero(update):
 		if file, _ := volume.session.GetRetained(update.Fragment); len(file.GetLinks()) > 0 {
 			return file.Links[0].Directory
 		}

@@ -48,7 +48,14 @@ func (handle *Handle) Append(ctx context.Context, data []byte) (offset uint64, e
 
 // ReplaceContent truncates the file and writes data as one change.
 func (handle *Handle) ReplaceContent(ctx context.Context, data []byte) error {
+	return handle.replaceContentAs(ctx, handle.caller, data)
+}
+
+func (handle *Handle) replaceContentAs(ctx context.Context, caller *pb.Credentials, data []byte) error {
 	return handle.changeFile(ctx, nil, func(writer *fileWriter, _ *pb.Inode) error {
+		if writer.truncatingCaller = caller; !writer.hasUnsavedState() {
+			writer.setTimer(commitInterval) // An earlier close may have set releaseDelay, which would save the truncation alone.
+		}
 		timeNs := clock.GetWallTime().UnixNano()
 		defer handle.volume.writeLosses.beginTruncation(handle.state)() // A discard of the buffer records a new loss.
 		writer.buffer.Truncate(timeNs)

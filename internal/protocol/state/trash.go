@@ -37,7 +37,7 @@ func (edit *change) copyToTrash(inode *pb.Inode, operation *pb.Operation) {
 		edit.addTrashEntry(inode, change.Removed, pb.TrashReason_TRASH_REASON_REMOVED)
 	case change.GetDetachesTree() && change.Removed != nil && (!fragment.IsSealed(inode.Id) || operation.Draft != 0) && edit.state.IsFormatActive(format.Version5):
 		edit.addTrashEntry(inode, change.Removed, pb.TrashReason_TRASH_REASON_SEALED).Successor = operation.Draft
-	case truncatesToZero(operation) && inode.Size > 0:
+	case TruncatesToZero(operation) && inode.Size > 0:
 		for _, link := range inode.Links[:min(len(inode.Links), maxTruncatedLinkCount)] {
 			edit.addTrashEntry(inode, link, pb.TrashReason_TRASH_REASON_TRUNCATED)
 		}
@@ -91,7 +91,8 @@ func (edit *change) recordNameVersion(directory *pb.Inode, entry *pb.Entry) {
 	}
 }
 
-func truncatesToZero(operation *pb.Operation) bool {
+// TruncatesToZero reports whether operation replaces the whole content of its file, which then goes to the trash.
+func TruncatesToZero(operation *pb.Operation) bool {
 	attributes := operation.GetSetAttributes()
 	setsZeroSize := attributes != nil && attributes.Size != nil && *attributes.Size == 0
 	return setsZeroSize || operation.GetAcquireWrite().GetTruncate() || operation.GetCommitWrite().GetChange().GetIsReplacement()
