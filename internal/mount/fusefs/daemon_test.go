@@ -45,9 +45,14 @@ const (
 	pageLimitVariable = "ROAMFS_TEST_PAGE_LIMIT"
 	// longLeaseVariable makes each lease outlast the test.
 	longLeaseVariable = "ROAMFS_TEST_LONG_LEASE"
+	// pauseFileVariable is a path. If that exists, a new watchdog stops itself before it handles any signal.
+	pauseFileVariable = "ROAMFS_TEST_PAUSE_FILE"
 )
 
 func TestMain(m *testing.M) {
+	if _, err := os.Stat(os.Getenv(pauseFileVariable)); err == nil {
+		_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP) // A process may signal itself.
+	}
 	watchdog.RunIfRequested()
 	mountPoint := os.Getenv(mountPointVariable)
 	if mountPoint == "" {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -70,10 +71,12 @@ func (mount *testMount) pauseDaemon(t *testing.T) (resume func()) {
 }
 
 func (mount *testMount) waitUntilPaused(t *testing.T) {
-	waitUntil(t, "the daemon is paused", func() bool {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", mount.process.Pid))
-		return strings.Contains(string(status), "\nState:\tT")
-	})
+	waitUntil(t, "the daemon is paused", func() bool { return isPaused(mount.process.Pid) })
+}
+
+func isPaused(process int) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", process))
+	return strings.Contains(string(status), "\nState:\tT")
 }
 
 // mapWithLastPage returns a mapping of a new file that ends with "aaa" and padding. Only its last pages are resident.
@@ -147,6 +150,26 @@ func TestWatchdogRevokesTheFilesOfAKilledMountAndExits(t *testing.T) {
 	if err := unix.Statfs(mount.root, new(unix.Statfs_t)); !errors.Is(err, unix.ENOTCONN) {
 		t.Errorf("statfs returned %v, expected ENOTCONN", err)
 	}
+}
+
+func TestWatchdogExitsWithAMountThatIsKilledDuringItsStart(t *testing.T) {
+	pausePath := filepath.Join(t.TempDir(), "pause")
+	mount := startMount(t, pauseFileVariable+"="+pausePath)
+	mount.isKilled = true
+	t.Cleanup(func() { checkError(t, fusedev.DetachMountPoint(mount.root)) })
+	checkError(t, os.WriteFile(pausePath, nil, 0o644))
+	var watchdog int
+	waitUntil(t, "the first watchdog is found", func() bool { watchdog = mount.findWatchdog(); return watchdog != 0 })
+	checkError(t, unix.Kill(watchdog, unix.SIGKILL))
+	waitUntil(t, "the second watchdog is paused", func() bool { watchdog = mount.findWatchdog(); return isPaused(watchdog) })
+	process, err := os.FindProcess(watchdog)
+	checkError(t, err)
+	t.Cleanup(func() { _ = process.Kill() }) // It has exited unless the test fails.
+
+	checkError(t, mount.process.Kill())
+	waitUntil(t, "the daemon has exited", func() bool { return hasExited(mount.process.Pid) })
+	checkError(t, process.Signal(syscall.SIGCONT))
+	waitUntil(t, "the watchdog has exited", func() bool { return hasExited(watchdog) })
 }
 
 func TestKilledWatchdogIsReplaced(t *testing.T) {

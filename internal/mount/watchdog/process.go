@@ -45,7 +45,7 @@ func RunIfRequested() {
 }
 
 func runWatchdog(memory *sharedMemory, device *fusedev.Device, relay *fusedev.Relay) {
-	mountProcess, stop := os.Getppid(), make(chan os.Signal, 1)
+	stop := make(chan os.Signal, 1)
 	signal.Notify(stop, stopSignal)
 	signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGPIPE) // A service manager signals both processes.
 	fmt.Print(readyLine)
@@ -70,7 +70,7 @@ func runWatchdog(memory *sharedMemory, device *fusedev.Device, relay *fusedev.Re
 	watcher.claimSlots(math.MaxInt64)
 	watcher.revocations.Wait()
 	// A thread that waits for a request would keep the connection from ending with this process.
-	for !memory.isDeviceClosed.Load() && os.Getppid() == mountProcess {
+	for !memory.isDeviceClosed.Load() && os.Getppid() == memory.mountProcess {
 		time.Sleep(exitPollInterval)
 	}
 }

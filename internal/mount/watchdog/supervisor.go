@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 )
 
@@ -71,6 +73,7 @@ func (supervisor *Supervisor) superviseProcess(started chan<- error) {
 	// threads of a killed process that are blocked behind its own unanswered requests.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	defer blockStopSignal()()
 	defer close(supervisor.stopped)
 	defer supervisor.Table.file.Close()
 	for isReported := false; ; {
@@ -91,6 +94,15 @@ func (supervisor *Supervisor) superviseProcess(started chan<- error) {
 			supervisor.logger.Warn("restarting the watchdog process", "error", err)
 		}
 	}
+}
+
+// blockStopSignal changes the signal mask of the calling thread, which the watchdog inherits. An early stopSignal then stays
+// pending until the watchdog's signal.Notify unblocks it. The Go runtime would discard it otherwise.
+func blockStopSignal() (restoreMask func()) {
+	var blocked, previous unix.Sigset_t
+	blocked.Val[0] = 1 << (stopSignal - 1)
+	_ = unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &previous) // It fails only for invalid arguments.
+	return func() { _ = unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil) }
 }
 
 // runProcess returns why the watchdog has exited.

@@ -53,6 +53,8 @@ type sharedSlot struct {
 type sharedMemory struct {
 	// sizeMarker is the size that a file gets once its pages are dropped.
 	sizeMarker uint64
+	// mountProcess is the ID of the mount process. The watchdog may have another parent at its start already.
+	mountProcess int
 	// isDeviceClosed states that the mount process lives, but has no descriptor of the device.
 	isDeviceClosed atomic.Bool
 	// isStandby is that of Supervisor.SetStandby.
@@ -101,7 +103,7 @@ func newTable(sizeMarker uint64, killWatchdog func()) (*Table, error) {
 		_ = table.file.Close() // It has no content.
 		return nil, err
 	}
-	table.memory.sizeMarker = sizeMarker
+	table.memory.sizeMarker, table.memory.mountProcess = sizeMarker, os.Getpid()
 	return table, nil
 }
 
