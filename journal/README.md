@@ -530,6 +530,8 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Bug 930: a tree command failed when one link or node failed](bugs/930-tree-command-in-short-silence.md)
 - [932: `status` counted each step of a policy as a mount](bugs/932-policy-counts-as-mounts.md)
 - [934: retiring a site lost a file that another site had open](bugs/934-retired-site-loses-open-file.md)
+- [935: a delayed replay of names made `umount` fail](bugs/935-delayed-replay-fails-umount.md)
+- [936: a watchdog outlived a mount that was killed during its start](bugs/936-watchdog-outlives-mount.md)
 - [960: a repeated copy skipped the replicas of an offline disk](bugs/960-repeated-copy-skips-offline-replicas.md)
 - [961: after an upgrade, a replacement disk was refused](bugs/961-replacement-disk-is-refused-after-upgrade.md)
 - [An unlock succeeded although the stores under its lock were discarded](bugs/873-unlock-hides-loss.md)

@@ -22,7 +22,7 @@ The mount's lookahead and its second reader were built for idle machines, where 
 A machine is saturated while `/proc/loadavg`, sampled every 5 ms, has as many runnable threads as processors.
 
 - The lookahead starts no prediction and no window of attributes then, and leaves out its own workers when it counts. It takes a machine with fewer than eight cores for one with eight. A working set's names wait for up to 20 s, because a mount of a cold site is idle while its data arrives.
-  Those that the application has looked up meanwhile are left out.
+  Those that the application has looked up meanwhile are left out. After 1 s, the others are looked up [only while a file is open](bugs/935-delayed-replay-fails-umount.md).
 - After 64 requests of which no two overlapped, the second reader sleeps on a timer instead of on the device, where a request woke it whenever the first was still writing its reply.
 - On any machine, a reader calls `runtime.Gosched` after each 128 requests. The runtime takes the processor from a goroutine that it has not scheduled for 10 ms, even in a system call,
   and its monitor thread then wakes 50 times, 20 µs apart. That thread had 5% of the mount's samples.
@@ -88,7 +88,6 @@ The handlers have no peak: they take about 5 µs for a request, and no function 
 
 - I expected the lookahead to be most of the excess, since it sends half of the requests. It only moves them: the application needs 2 s for the same lookups.
 - Names that waited were looked up as soon as the application had exited, and `umount` then failed with `EBUSY`. Dropping them after 1 s ended that, but OpenUSD's threads spin for longer than that while a cold site opens the stage.
-  Names that the application never asks for can still hold the mount for a moment.
 
 ## Wrong loads
 

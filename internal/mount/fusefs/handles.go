@@ -47,6 +47,19 @@ func (table *handleTable[State]) removeHandle(handle uint64) {
 	stripe.freeIndexes = append(stripe.freeIndexes, index)
 }
 
+func (table *handleTable[State]) hasHandle() bool {
+	for index := range table {
+		stripe := &table[index]
+		stripe.mutex.Lock()
+		usedCount := len(stripe.states) - len(stripe.freeIndexes)
+		stripe.mutex.Unlock()
+		if usedCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // addNodeIDs adds the inodes of all handles to isOpen.
 func (table *handleTable[State]) addNodeIDs(isOpen map[uint64]bool) {
 	for index := range table {

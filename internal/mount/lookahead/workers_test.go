@@ -42,6 +42,7 @@ func TestSaturatedMachineDelaysReplaysAndDropsOtherTasks(t *testing.T) {
 		workers := NewWorkers(Mount{
 			UseOwnMount:         func(use func(string) error) error { startCount.Add(1); return use(root) },
 			CountIdleProcessors: func() int { return int(idleCount.Load()) },
+			HasOpenFile:         func() bool { return true },
 		})
 		workers.LookUpNames(1, ".", workingset.AddName(nil, workingset.Series{Prefix: "name"}, 0))
 		workers.startWindow([]uint64{1})
@@ -66,6 +67,38 @@ func TestSaturatedMachineDelaysReplaysAndDropsOtherTasks(t *testing.T) {
 		if time.Sleep(time.Minute); startCount.Load() != 1 {
 			t.Error("a replay has started after the end of a long saturation, expected none")
 		}
+	})
+}
+
+func TestOverdueReplayRunsOnlyWhileAFileIsOpen(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minAssumedCoreCount))
+	root := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		var idleCount, startCount atomic.Int32
+		var hasOpenFile atomic.Bool
+		workers := NewWorkers(Mount{
+			UseOwnMount:         func(use func(string) error) error { startCount.Add(1); return use(root) },
+			GetCachedPath:       func(uint64) (string, bool) { return "", false },
+			CountIdleProcessors: func() int { return int(idleCount.Load()) },
+			HasOpenFile:         hasOpenFile.Load,
+		})
+		expectState := func(step string, expectedStartCount int32, expectedReplayCount int) {
+			time.Sleep(4 * workerLifetime)
+			if count := startCount.Load(); count != expectedStartCount || len(workers.replays) != expectedReplayCount {
+				t.Errorf("%s: %d workers have started and %d replays wait, expected %d and %d", step, count, len(workers.replays), expectedStartCount, expectedReplayCount)
+			}
+		}
+		workers.LookUpNames(1, ".", nil)
+		time.Sleep(overdueRetryCount*retryInterval + time.Millisecond) // No later step coincides with a retry.
+		idleCount.Store(1)
+		expectState("after the saturation", 0, 1)
+		workers.startWindow([]uint64{1})
+		expectState("after a window", 1, 1)
+		hasOpenFile.Store(true)
+		expectState("with an open file", 2, 0)
+		hasOpenFile.Store(false)
+		workers.LookUpNames(1, ".", nil)
+		expectState("after a replay without a delay", 3, 0)
 	})
 }
 
