@@ -542,7 +542,6 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Bug 903: a node's backlog of replies had no memory limit](bugs/903-backlog-without-memory-limit.md)
 - [Bug 904: a mount took a busy node for the WAN, and prefetched more](bugs/904-busy-node-taken-for-the-wan.md)
 - [Bug 916 (open): mounts with slow links delay the other mounts of their site](bugs/916-slow-mounts-delay-fast-ones.md)
-- [Bug 917 (open): an evicted mount blocks its calls for a minute](bugs/917-evicted-mount-blocks.md)
 - [Bug 924, open: commands can stop a shard's deletions for 90 s](bugs/924-commands-delay-deletions.md)
 - [Bug 925: a clock that was ahead exposed a trash entry](bugs/925-clocks-expose-trash-entry.md)
 - [Bug 926: a gateway's short pause delayed refusals on a flapping link](bugs/926-pause-hides-flapping.md)

@@ -9,6 +9,13 @@ Independent testers and developers (models) saw or read these while they worked 
 | Core | `TestPromisesHoldUnderLoadAndFaults` had six calls of 11 to 12 s while four heavy tests shared four cores. | Once |
 | Core | Just after a heal, a read succeeded, and the unlock that followed was refused for 4 s of silence. `TestLockQueryEndsTheLockOfASilentMount` failed so in its cleanup, and now waits for a lock first. The cause is inferred. | Once under load; 0 of 24 repetitions, also of e8c9515e |
 | Core | `TestSustainedChangesTakeOverTheirTreeWithItsExtents` timed out at a load average of 68, as it has before. | Once |
+| Core | Path walks below a directory with eight slow writers were four times slower. Two moves of a busy directory took 13 and 14 s after faults. | Once each |
+| Core | A node that is cut from its peers, but not from mounts, refuses some of a farm's reads. It resembles 893. | Seen, also in 98785e34 |
+| Core | `TestSnapshotsShareWhatIsUnchanged` stored 260 KB against its limit of 200. | Once, on two busy cores |
+| Core | The history check lacks the documented refusal of a rename below another site's recent pin, so a cut just after its preparation can fail the rule `available`. | Once, on two cores |
+| Farms | Go clients that replayed a load's trace on four independent threads received over 90 MB each, and had not finished. Reads that overtake the replay may start read-ahead. | Two runs of 1,000 |
+| Farms | A put has no other connection while the handshake of its lane is late. Reads of a stalled disk keep their share of the node's budget for replies. | Reading |
+| Trash | `permission.SquashRoot` drops `exposure_sum`, which may hide entries from other readers. | Reading |
 | Disks | Up to 200 MB per node stayed allocated 50 s after all files were deleted, after faults. | Seen |
 | Disks | One corrupt voter and one that is down may end a catch-up. Stalls of 10 s on all replicas at once may fail reads. | Reading |
 | Disks | `node drain` just after `node add` can fail with "add a node first". A site that gives `ENOSPC` shows "healthy". | Seen |
