@@ -91,6 +91,8 @@ The earlier launch with Go clients had pointed at the nodes' bytes. Those client
 
 ## Last run: `709b94e8`
 
+[farm-launch.md](farm-launch.md) has the later runs.
+
 The 1,000 machines ran on 125 VMs, so each had one core. Measured again on these VMs: 7.1 GB/s from the nodes, 3.2 GB/s to them, 3.9 GB/s of disks, `fsync` in 0.6 to 1.1 ms, a round trip of 2.1 ms,
 the link at 129 MB/s, and 3.6 s for eight loads at once from a VM's disk. So the load needs **8.6 s**, and the job **28.7 s**.
 
