@@ -565,6 +565,7 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Bug 955: at a quota, emptying a log failed its writer for good](bugs/955-log-truncation-fails-writer.md)
 - [Bug 956: at a quota, the trash entry of an overwrite named root](bugs/956-overwrite-is-attributed-to-root.md)
 - [Bug 957: at a quota, an earlier close saved the next overwrite's truncation](bugs/957-earlier-close-saves-truncation.md)
+- [Bugs 958 and 959 (open): two more cases of a truncation at a byte quota](bugs/958-truncations-at-a-quota.md)
 - [962: going back to format 4's program during an import deleted replicas](bugs/962-rollback-during-import-deletes-replicas.md)
 - [963: a failed disk whose replicas had been copied blocked a rebuild](bugs/963-repaired-disk-blocks-rebuild.md)
 - [964, 965: a disk whose reads block stopped `fsck` and the node's start](bugs/964-stalled-disk-hangs-fsck-and-start.md)

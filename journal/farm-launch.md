@@ -116,4 +116,13 @@ In the second, the last three VMs lost 35 to 49%, and were 10 to 17% idle. A hos
 `roamfs bench regression` compared the gate's last change and all before it with `98785e34` on an idle machine of 32 cores. The ratios of its measurements were 0.29 to 1.17.
 Those above 1.10 were `mount/streams/cold` (1.17), `mount/mappings/small-stores` (1.13) and `mount/overwrites/unlink-4k` (1.12), each with overlapping ranges of three rounds. [replay-requests.md](replay-requests.md#a-lone-machine) has scenebench's cases.
 
+Its scenes were then compared again, `e8c9515e` and `0f9b9ec3` alternately. The host took 7 to 185 CPU seconds from the old program's runs and 194 to 226 from the new one's, so they neither show nor exclude a small loss.
+
+| Seconds | `scene_unseen` | `scene_handover` | `scene_sibling` | `scene_warm` | `generate_library` |
+|---|---|---|---|---|---|
+| `e8c9515e` | 2.96, 3.09, 3.97 | 2.84, 2.42, 3.03 | 2.78, 2.79, 2.93 | 2.12, 1.59, 3.61 | 34, 34, 42 |
+| `0f9b9ec3` | 3.76, 3.37, 3.22 | 2.58, 2.80, 2.93 | 2.47, 2.75, 2.98 | 1.71, 1.78, 1.86 | 44, 45, 44 |
+
+A handover's WAN traffic fell from 85 to 69 MB.
+
 Not run: a site of 40 nodes, the harder job with an unseen scene and one shared log, and a node's failure during a launch of 1,000 mounts.
