@@ -588,3 +588,4 @@ Each file has one decision or bug, with the options, their measurements and what
 - [Bug 995: a command removed the wrong file from a covered working directory](bugs/995-link-below-covered-directory.md)
 - [Bug 996: the removal of a sealed tree followed a symbolic link](bugs/996-removal-of-sealed-tree-follows-link.md)
 - [Bug 997: a cluster restore readmitted an evicted certificate](bugs/997-restore-undoes-eviction.md)
+- [Bug 998: `prefetch --files-from` split its paths at the wrong byte](bugs/998-path-list-uses-old-start.md)

@@ -121,7 +121,7 @@ func appendToBatch(batches []*pathBatch, start *openedPath, listed listedPath) [
 }
 
 func (batch *pathBatch) invoke(ctx context.Context, method Method[pathList, []pathFailure], parameters PrefetchParameters, report func(volume.Progress)) ([]pathFailure, error) {
-	list := pathList{PrefetchParameters: parameters}
+	list := pathList{PrefetchParameters: parameters, StartLength: len(batch.start.relativePath)}
 	for _, listed := range batch.paths {
 		list.Paths = append(list.Paths, batch.start.joinPath(listed.path))
 	}

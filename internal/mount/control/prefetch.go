@@ -35,6 +35,8 @@ type PrefetchParameters struct {
 type pathList struct {
 	PrefetchParameters
 	Paths [][]byte `json:"paths"`
+	// StartLength is request.StartLength for each of Paths. The kernel's name for the start can have changed since they were listed.
+	StartLength int `json:"start_length,omitempty"`
 }
 
 // pathFailure has the Error or the Redirect of the element of pathList.Paths at Index.
@@ -52,13 +54,13 @@ func (methods *placement) prefetchTree(ctx context.Context, call *Call, paramete
 }
 
 func (methods *placement) checkPaths(ctx context.Context, call *Call, list pathList) ([]pathFailure, error) {
-	_, failures, err := methods.resolvePaths(ctx, call, list.Paths)
+	_, failures, err := methods.resolvePaths(ctx, call, list)
 	return failures, err
 }
 
 // prefetchPaths copies the files of those paths that it does not return.
 func (methods *placement) prefetchPaths(ctx context.Context, call *Call, list pathList) ([]pathFailure, error) {
-	files, failures, err := methods.resolvePaths(ctx, call, list.Paths)
+	files, failures, err := methods.resolvePaths(ctx, call, list)
 	if err != nil {
 		return nil, err
 	}
@@ -68,8 +70,9 @@ func (methods *placement) prefetchPaths(ctx context.Context, call *Call, list pa
 	})
 }
 
-// resolvePaths returns the distinct inodes of paths. The concurrent lookups in one directory share a request.
-func (methods *placement) resolvePaths(ctx context.Context, call *Call, paths [][]byte) (files []uint64, failures []pathFailure, err error) {
+// resolvePaths returns the distinct inodes of list.Paths. The concurrent lookups in one directory share a request.
+func (methods *placement) resolvePaths(ctx context.Context, call *Call, list pathList) (files []uint64, failures []pathFailure, err error) {
+	paths := list.Paths
 	exact := &Call{Caller: call.Caller, namespace: volume.ExactResolver{Volume: methods.volume}, mount: call.mount, start: call.start}
 	start, rootLength, err := exact.resolveStart(ctx)
 	if err != nil {
@@ -81,7 +84,7 @@ func (methods *placement) resolvePaths(ctx context.Context, call *Call, paths []
 	for index, path := range paths {
 		group.Go(func() error {
 			var steps []step
-			_, rest, err := splitAtStart(path, len(call.start.path))
+			_, rest, err := splitAtStart(path, list.StartLength)
 			if err == nil {
 				steps, err = exact.walkPath(ctx, slices.Clone(start), rootLength, rest)
 			}
